@@ -43,8 +43,13 @@ func testForgottenChain(p *processor) {
 	whole := p.open(client.Options{})
 	e := testnet.Transfer(1, "2:1", "2:2", 100)
 	paid := client.Payment{Position: p.commit(whole, e)[0].Position, From: e.From, To: e.To}
-	_, err := whole.Return(p.ctx, client.NewKey(), paid.Position, 10)
+	first, err := whole.Return(p.ctx, client.NewKey(), paid.Position, 10)
 	p.must(err)
+	_, err = client.Returns{Client: whole}.Check(p.ctx, []ledger.Entry{paid.Return(first.Key, 300)})
+	p.must(err)
+	if r, err := whole.Return(p.ctx, first.Key, paid.Position, 300); r.Status != client.Conflict {
+		p.Errorf("its key with more than was paid got %+v and %v", r, err)
+	}
 	back := paid.Return(client.NewKey(), 20)
 	back.Linked, e.Key = true, keyIn(-2*time.Hour)
 	results, err := client.Returns{Client: p.open(client.Options{Horizon: time.Hour})}.Commit(p.ctx, back, e)

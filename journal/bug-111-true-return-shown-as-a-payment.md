@@ -12,4 +12,6 @@ and then to the first of its returns. A fetch passes over whoever has lied about
 
 **Tests.** `TestNoNumberOfFalseReturnsHidesATrueOne`, `TestASearchForReturnsAsksALiarOnceAndGoesOnAfterAFailure` and `TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw`.
 
+**Left.** If every validator says that it lacks the payment's block, the gateway still warns and shows a plain payment. The Go feed gives `Returns` unjudged.
+
 **Cost.** Events wait while no archive answers. Behind two million returns, each old payment that is returned takes a reading of its own.

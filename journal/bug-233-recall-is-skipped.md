@@ -10,6 +10,6 @@ Its fetch passed over the recall of an old payment, and gave a later cursor.
 **Fix.** `ErrGone` says that every validator has said that it lacks the block. No message is skipped on either. Silence gives 503, and the cursor stays.
 `ErrGone` gives 422 `inexpressible`, which names the position and the cursor with which to go on.
 
-**Tests.** `TestABlockIsGoneOnlyIfEveryValidatorSaysSo`.
+**Tests.** `TestABlockIsGoneOnlyIfEveryValidatorSaysSo` and `TestARecallWaitsWhileItsPaymentCannotBeRead`.
 
 **Cost.** Later messages wait behind such a recall for as long as no archive answers, unless the payee asks a gateway without a horizon.

@@ -30,12 +30,35 @@ func answering(t *testing.T, n *testnet.Network, reply func(request uint64, lie 
 	return r
 }
 
-func TestOneLiarCannotForgeALookUp(t *testing.T) {
-	n := testnet.New(testnet.Shape{Committees: 1, BLS: true, Edit: func(g *ledger.Genesis) {
+func unreachable() *testnet.Network {
+	return testnet.New(testnet.Shape{Committees: 1, BLS: true, Edit: func(g *ledger.Genesis) {
 		for id := range g.Validators {
 			g.Validators[id].Address = "127.0.0.1:1"
 		}
 	}})
+}
+
+func TestAReceiptHasTheAmendmentsThatALiarLeftOut(t *testing.T) {
+	n := unreachable()
+	sealer := n.Sealer()
+	auditor, _ := n.Party("another auditor")
+	w := sealer.Writer(0)
+	sealer.Seal(w.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Auditors: []ledger.Party{auditor}})))
+	for len(sealer.State.Roster().Amendments) == 0 {
+		sealer.EndEpoch()
+	}
+	block := sealer.Seal(w.Bundle(testnet.Transfer(2, "0:1", "1:2", 5)))
+	r := answering(t, n, func(request uint64, _ bool) []wire.Message {
+		receipt, _ := proof.NewProver(block).Receipt(block.Header.Position, sealer.State.Roster().Amendments)
+		return []wire.Message{&wire.Receipt{Request: request, Receipt: receipt.Abridged(1)}}
+	})
+	if receipt, err := r.receipt(t.Context(), sealer.State.Roster(), block.Header.Position); err != nil || n.Verify(receipt) != nil {
+		t.Errorf("got %+v, %v", receipt, err)
+	}
+}
+
+func TestOneLiarCannotForgeALookUp(t *testing.T) {
+	n := unreachable()
 	sealer := n.Sealer()
 	block := sealer.Seal(sealer.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:2", 5)))
 	position := block.Header.Position

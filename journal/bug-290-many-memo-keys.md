@@ -1,0 +1,13 @@
+# One processor's many memo keys made others' payments lapse
+
+Date: 2027-01-08. Commit: e0575b3. Status: current.
+
+A model that played a faulty member found it. After 4,096 rotations, 1,000 unreadable notices made half of another payer's instant payments lapse.
+
+**Cause.** Each memo was tried with every key that its sender had ever had.
+
+**Fix.** The client notes how many changes it had seen by each position. A memo is tried with the last 32 keys from before its position, and any later ones.
+
+**Test.** `TestAMemoIsTriedOnlyWithTheKeysOfItsTime`.
+
+**Left.** The log's list of memo keys has no positions. So entries from before a gateway's start are still tried with every key.
