@@ -362,6 +362,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [218: a folder of volumes that could not be listed counted as empty](bug-218-an-unlisted-folder-of-volumes.md)
 - [219: a validator said `complete` without its shares](bug-219-complete-without-shares.md)
 - [220: outputs were not synced](bug-220-outputs-not-synced.md)
+- [A memo was encrypted to a key that an amendment had replaced](bug-221-memo-to-a-replaced-key.md)
 - [An audit passed a log with a false outcome](bug-222-audit-passes-a-false-outcome.md)
 - [`tidewater evidence` convicted an honest validator](bug-223-evidence-names-an-honest-validator.md)
 - [A paid return was rejected while the folder was rebuilt](bug-224-paid-return-rejected-in-a-rebuild.md)
@@ -377,6 +378,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A pain.001 of another debtor got the first one's status](bug-234-another-debtor-gets-acsc.md)
 - [An inquiry got the status of another transaction](bug-235-inquiry-answers-for-another.md)
 - [The outbox wrote results on other payments](bug-236-outbox-marked-other-rows.md)
+- [A key got `forgotten`, and was then paid](bug-237-forgotten-and-then-paid.md)
 - [A chain got `conflict`, and was then paid](bug-238-conflict-for-a-chain-that-is-then-paid.md)
 - [A gateway that was not current refused committed requests](bug-239-stale-gateway-refuses.md)
 - [A payee's memo key had paid transfers refused](bug-240-payees-memo-key-refuses-paid-transfers.md)
@@ -392,9 +394,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A stretch's balances left out the authority's money](bug-250-stretch-lacked-the-authority.md)
 - [A stretch with no entry had a false log hash](bug-251-quiet-stretch-had-a-false-hash.md)
 - [The console's balances went backwards](bug-252-console-balances-went-back.md)
+- [The positions of `/v1/settlement` and `/v1/status` went back](bug-253-positions-go-back.md)
 - [A resumed audit gave a pipe of flows a second heading](bug-254-resumed-audit.md)
 - [The console hid results, and showed an earlier answer under a later query](bug-255-console-hid-or-misplaced-results.md)
 - [The console ignored a validator that had replaced another](bug-256-console-ignored-a-replacement.md)
+- [Gateways and the console gave receipts that did not verify](bug-257-receipts-that-do-not-verify.md)
 - [TypeScript refused a true receipt for a null or a Date](bug-258-true-receipt-refused-for-a-null.md)
 - [An empty cursor delivered every message again](bug-260-an-empty-cursor.md)
 - [261: requests for shards filled a narrow link](bug-261-requests-for-shards-filled-the-link.md)
@@ -408,6 +412,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [273: a damaged last block kept a stall from ending](bug-273-a-damaged-last-block.md)
 - [274: a passing read error gave exit code 2](bug-274-read-error-exit-code.md)
 - [277: a rotten spare page kept a validator from being `complete`](bug-277-a-rotten-spare-page.md)
+- [With `wait=0s`, a logged key was always `pending`](bug-278-no-wait-no-answer.md)
 - [A repeated message stayed pending](bug-279-a-message-stays-pending.md)
 - [`pay` gave up beside a healthy standby](bug-282-pay-gave-up-beside-a-standby.md)
 - [`pay` never finished over a narrow link](bug-283-pay-never-ended-on-a-narrow-link.md)
@@ -416,10 +421,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A webhook waited 30 s for each answer's body](bug-286-webhook-waited-for-a-body.md)
 - [287: a revoked token came back, and a loss of power tore the token file](bug-287-revoked-token-came-back.md)
 - [A token with only `read` made a gateway refuse payments](bug-288-a-reader-refuses-payments.md)
+- [Tokens with only `pay` were told amounts and accounts](bug-289-pay-token-is-told-amounts.md)
+- [One processor's many memo keys made others' payments lapse](bug-290-many-memo-keys.md)
+- [A leader that stated a tiny share throttled every writer](bug-292-false-share.md)
 - [One validator held a following audit back](bug-293-liar-held-an-audit-back.md)
 - [One token's statements took gigabytes](bug-294-statements-take-unbounded-memory.md)
 - [295: a reader stopped payments through the access log](bug-295-reader-filled-the-access-log.md)
 - [In a stall, one token's memos shut out every other token](bug-296-memos-in-a-stall-take-every-read.md)
+- [A gateway took twice its promised memory](bug-297-gateway-memory.md)
 - [298: a bad intermediate was served, and joined authorities were dropped](bug-298-bad-intermediates.md)
 - [A return was pending while the access log failed](bug-299-return-pending-without-an-access-log.md)
 - [Valid messages were refused](bug-300-valid-messages-are-refused.md)
@@ -429,6 +438,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A search missed an acceptance by its own reference](bug-306-search-misses-an-acceptance.md)
 - [A paid message was rejected when only its layout differed](bug-401-another-layout-is-another-payment.md)
 - [A search by UETR missed a payment that was passed on](bug-402-search-misses-a-payment-passed-on.md)
+- [A paid return's key with too large an amount was no conflict](bug-403-used-key-of-a-return-in-json.md)
 - [404: a restored folder was never synced](bug-404-restored-copy-is-never-synced.md)
 - [An audit that reached no validator emptied the last export](bug-406-failed-audit-emptied-exports.md)
 - [407: an anchor that could not be read was written over](bug-407-unread-anchor.md)

@@ -162,11 +162,20 @@ func TestARecallWaitsWhileItsPaymentCannotBeRead(t *testing.T) {
 	e2e.Eventually(t, "the payment to be out of reach", func() bool {
 		return read[api.Health](t, whole, "/v1/status").Time.Sub(paid.Time) > 4*horizon
 	})
-	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String(), "--keep-undated"))
+	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon="+horizon.String(), "--keep-undated", "--save-records=1000"))
 	awaitPath(t, short, "/readyz")
-	e2e.Eventually(t, "it to forget that", func() bool { return read[api.Health](t, short, "/v1/status").HorizonPosition >= paid.Position })
+	payer := n.library(t, 0, client.Options{})
+	e2e.Eventually(t, "it to forget that", func() bool { // it forgets only what it has saved
+		later := slices.Repeat([]ledger.Entry{{From: e.From, To: e.To, Amount: 1}}, 100)
+		for i := range later {
+			later[i].Key = client.NewKey()
+		}
+		_, err := payer.Commit(t.Context(), later...)
+		must(t, err)
+		return read[api.Health](t, short, "/v1/status").HorizonPosition >= paid.Position
+	})
 	recall := ledger.Entry{Key: client.NewKey(), From: e.From, To: e.To, Reference: fmt.Sprint("recall of ", paid.Position), Memo: "m"}
-	sent, err := n.library(t, 0, client.Options{}).Commit(t.Context(), recall)
+	sent, err := payer.Commit(t.Context(), recall)
 	must(t, err)
 	read[api.Balance](t, short, "/v1/accounts/1:1?min_position=%d", sent[0].Position)
 	for i := range n.Validators {
