@@ -73,9 +73,10 @@ func (c *Client) object(ctx context.Context, deadline time.Time, entries []ledge
 			i, objection = c.objection(entries, i+1)
 			continue
 		}
-		if errors.Is(err, context.DeadlineExceeded) && errors.Is(objection, ErrFutureKey) { // a pending result would say that the key was taken
+		unasked := err != nil && !errors.Is(err, ErrNotFound)
+		if unasked && errors.Is(objection, ErrFutureKey) { // a pending result would say that the key was taken
 			return fmt.Errorf("%w: the client must catch up before it can judge the date of entry %d: %w", ErrOverloaded, i, err)
-		} else if err != nil && !errors.Is(err, ErrNotFound) {
+		} else if unasked {
 			return err
 		}
 		asked := i
