@@ -17,3 +17,5 @@ One case has no fix in a gateway. A mount of a single file resolves a symbolic l
 **Cost.** A slip in that file shuts callers out until it is mended.
 
 **An old test was wrong.** `TestMutualTLSThroughRenewals` required an emptied file to leave the last authorities. It requires 503 instead, and 200 once the file is mended.
+
+**Replaced test.** TestAnAuthorityCanBeCommentedOut became `TestExactlyTheAuthoritiesInTheFileAreTrusted`. A model that read both found the new one broader, but weaker in one way: it would pass if a commented-out certificate gave a parse error.
