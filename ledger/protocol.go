@@ -14,9 +14,10 @@ type Protocol uint8
 const (
 	Protocol3 Protocol = 3
 	Protocol4 Protocol = 4
+	Protocol5 Protocol = 5
 
 	FirstProtocol  = Protocol3
-	LatestProtocol = Protocol4
+	LatestProtocol = Protocol5
 )
 
 // ErrOutdated marks a network, a folder or a receipt of a protocol that this program does not know yet.

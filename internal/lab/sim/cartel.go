@@ -78,7 +78,7 @@ func (c *cartel) compose(f *forgery) bool {
 				slot = empty
 			case c.unseats && slot.HasBatch() && slot.View != at.Views[committee]:
 				slot = empty
-			case c.benches && (c.brazen() || f.view%proof.SealViews == 1) && idle && !blamed && !at.Benched(committee) && round%params.Cycle() != 0:
+			case c.benches && (c.brazen() || f.view%proof.SealViews == 1) && idle && !blamed && !at.Benched(*params, committee) && round%params.Cycle() != 0:
 				slot, blamed = empty, true
 				slot.State = proof.Withheld
 			case c.unseats && idle && !c.leftItsView(committee):

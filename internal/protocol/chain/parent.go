@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -57,4 +58,12 @@ func (s *State) links(h *proof.Header) (*proof.Votes, proof.HistoryPath, error) 
 		return nil, nil, rejected("header %d names unknown votes for the one before", h.Height)
 	}
 	return parent, s.ancestry, nil
+}
+
+// witnessed returns the schedule's state with what the votes that a header names show of who is there.
+func (s *State) witnessed(h *proof.Header, parent *proof.Votes) *epoch.State {
+	if h.Version < ledger.Protocol5 || parent == nil {
+		return s.epoch
+	}
+	return s.epoch.Witnessed(proof.FleetOf(RosterOf(s.Roster(), &s.head.Header)), parent)
 }

@@ -37,7 +37,7 @@ func newFleet(t *testing.T, roster *ledger.Roster) *fleet {
 // step seals one round. Pending is the roster with every amendment so far.
 func (f *fleet) step(pending *ledger.Roster) {
 	params := f.roster.Genesis.Params
-	h := &proof.Header{Height: f.Round + 1, Round: f.Round + 1, Time: int64(f.Round + 1), Proposer: f.SealLeader}
+	h := &proof.Header{Version: f.roster.Protocol, Height: f.Round + 1, Round: f.Round + 1, Time: int64(f.Round + 1), Proposer: f.SealLeader}
 	if h.Round == f.Plan.FirstRound {
 		h.Reveal = keys.VoteSignature{f.luck, 1}
 	}
@@ -45,9 +45,26 @@ func (f *fleet) step(pending *ledger.Roster) {
 	for lane := range slots {
 		slots[lane] = f.slot(params.CommitteeAt(h.Round, lane))
 	}
+	if h.Version >= ledger.Protocol5 {
+		f.State = f.Witnessed(proof.FleetOf(f.roster), f.seal())
+	}
 	f.State = f.After(pending, h, slots)
 	f.roster = pending.After(int(f.Plan.Amendments))
 }
+
+// seal has a bare quorum sign: always the same, so that the rest are as silent as the dead.
+func (f *fleet) seal() *proof.Votes {
+	signers := make(proof.Signers, (len(f.roster.Fleet)+7)/8)
+	for seat, needed := 0, ledger.Quorum(len(f.roster.Fleet)); seat < len(f.roster.Fleet) && needed > 0; seat++ {
+		if !f.absent(f.roster.Fleet[seat]) {
+			signers.Add(seat)
+			needed--
+		}
+	}
+	return &proof.Votes{Seal: proof.Certificate{Signers: signers}}
+}
+
+func (f *fleet) benched(committee int) bool { return f.Benched(f.roster.Genesis.Params, committee) }
 
 // turn plays out the epoch.
 func (f *fleet) turn(pending *ledger.Roster) {

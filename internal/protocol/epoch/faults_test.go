@@ -73,7 +73,7 @@ func TestDrawsMendACommitteeWithTooManyDead(t *testing.T) {
 
 func (f *fleet) only(committee int, state proof.SlotState) {
 	f.closed = func(c int) proof.SlotState {
-		if c == committee && f.Benched(c) {
+		if c == committee && f.benched(c) {
 			return proof.Fenced
 		} else if c == committee {
 			return state
@@ -84,11 +84,11 @@ func (f *fleet) only(committee int, state proof.SlotState) {
 
 // bench runs until a committee has been benched and is back, and returns how many windows that lasted.
 func (f *fleet) bench(committee int) uint64 {
-	for !f.Benched(committee) {
+	for !f.benched(committee) {
 		f.step(f.roster)
 	}
 	from := f.Round
-	for ; f.Benched(committee); f.step(f.roster) {
+	for ; f.benched(committee); f.step(f.roster) {
 		if !f.Stalled().Has(committee) {
 			f.t.Fatal("writers are not told to go round a benched committee")
 		}
@@ -123,8 +123,8 @@ func TestAFenceStallsACommitteeOnlyUntilItsNextBatch(t *testing.T) {
 	f := newFleet(t, testnet.New(testnet.Shape{Committees: 3}).Roster)
 	f.only(1, proof.Fenced)
 	f.turn(f.roster)
-	if f.Stalled() != 1<<1 || f.Benched(1) {
-		t.Errorf("committees %b are stalled, and it is benched: %t", f.Stalled(), f.Benched(1))
+	if f.Stalled() != 1<<1 || f.benched(1) {
+		t.Errorf("committees %b are stalled, and it is benched: %t", f.Stalled(), f.benched(1))
 	}
 	f.only(1, proof.Ordered)
 	for range 3 {
@@ -144,7 +144,7 @@ func TestEveryLaneKeepsACommitteeWhoeverWithholds(t *testing.T) {
 			f.step(f.roster)
 			working := map[int]bool{}
 			for c := range committees {
-				if !f.Benched(c) {
+				if !f.benched(c) {
 					working[params.Lane(c)] = true
 				}
 			}

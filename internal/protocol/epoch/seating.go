@@ -36,7 +36,7 @@ type absence int64
 const (
 	present absence = iota
 	unheard         // its committee is stalled, so nobody reports on it
-	missing         // its committee's leader has not heard from it for several batches
+	missing         // the draw does not count on it
 )
 
 func allPresent(ledger.ValidatorID) absence { return present }
@@ -101,13 +101,10 @@ func (d *draw) level(s Seating) bool {
 //
 // Nobody reports on reserves, or on a committee that orders nothing, so what the log shows of both may be long out of date.
 // A committee that has been stuck for a whole epoch may stay so for ever otherwise, so in time every reserve is tried in every seat of it.
-func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, absent func(ledger.ValidatorID) absence,
-	stuck proof.Committees,
-) Seating {
+func (s Seating) shuffled(d *draw, epoch uint64, stuck proof.Committees) Seating {
 	s = s.clone()
-	d := newDraw(roster, newRandom(seed, "seating", epoch), absent)
-	size, quarter := len(s.Committees[0]), int((epoch-1)%4)
-	columns, first := (size-quarter+3)/4, 0
+	quarter, columns := s.due(epoch)
+	first := 0
 	if stuck != 0 && len(s.Reserves) > 0 && len(s.Reserves) < columns {
 		first = int(d.random.Uint64() % uint64(columns))
 	}
@@ -121,9 +118,15 @@ func (s Seating) shuffled(roster *ledger.Roster, epoch uint64, seed canon.Hash, 
 	return s
 }
 
+// due returns the first of the columns that an epoch deals, which are every fourth, and their number.
+func (s Seating) due(epoch uint64) (first, columns int) {
+	first = int((epoch - 1) % 4)
+	return first, (len(s.Committees[0]) - first + 3) / 4
+}
+
 // fitted returns the seating with a new roster's joiners as reserves, and its leavers replaced.
-func (s Seating) fitted(roster *ledger.Roster) Seating {
-	s = s.clone()
+func (s Seating) fitted(d *draw) Seating {
+	s, roster := s.clone(), d.roster
 	placed := make([]bool, len(roster.Validators))
 	for _, id := range slices.Concat(append([][]ledger.ValidatorID{s.Reserves}, s.Committees...)...) {
 		placed[id] = true
@@ -134,7 +137,6 @@ func (s Seating) fitted(roster *ledger.Roster) Seating {
 			s.Reserves = append(s.Reserves, id)
 		}
 	}
-	d := newDraw(roster, nil, allPresent)
 	for _, members := range s.Committees {
 		for seat, id := range members {
 			if !roster.Has(id) { // a roster always has enough validators for the seats
@@ -163,6 +165,8 @@ type draw struct {
 	traits []traits // by validator
 	// The most seats that each operator and region should have in one committee.
 	operatorShare, regionShare []int
+	// spare is how many more members a committee must be able to do without, once it has seated a missing reserve.
+	spare int
 }
 
 type traits struct {
@@ -212,6 +216,14 @@ func (d *draw) costs(members []ledger.ValidatorID, seat int) func(ledger.Validat
 	}
 }
 
+// dead returns how many of some validators are missing.
+func (d *draw) dead(ids ...ledger.ValidatorID) (n int) {
+	for _, id := range ids {
+		n += int(d.traits[id].absent / missing)
+	}
+	return n
+}
+
 // deal rearranges one column at the least total cost.
 func (d *draw) deal(s Seating, seat int, staying int64) {
 	var column []ledger.ValidatorID
@@ -242,6 +254,9 @@ func (d *draw) relieve(s *Seating, seat int, stuck proof.Committees) {
 		cost := d.costs(members, seat)(reserve) + int64(d.random.Uint64()%costLuck)
 		if d.traits[members[seat]].absent == present {
 			cost += costStaying
+		}
+		if d.spare > 0 && cost < costDead && d.dead(reserve) > 0 && d.dead(members...)-d.dead(members[seat])+1+d.spare > ledger.Faults(len(members)) {
+			cost += costDead
 		}
 		if stuck.Has(c) && cost < costOperator {
 			cost = min(cost, costDead-1)

@@ -269,7 +269,7 @@ func (c *cluster) load(rounds int) (missed int, longest time.Duration) {
 	for round := first; len(bundles) < rounds; round++ {
 		c.run(c.log.Epoch().Due(c.params, round).Add(-c.params.Round * 3 / 4).Sub(c.now))
 		bundles = append(bundles, c.payment())
-		if committee := c.book(round, bundles[len(bundles)-1]); committee >= 0 && c.log.Epoch().Benched(committee) {
+		if committee := c.book(round, bundles[len(bundles)-1]); committee >= 0 && c.log.Epoch().Benched(c.log.Params(), committee) {
 			bundles[len(bundles)-1] = nil // a writer would have gone round it
 		}
 	}

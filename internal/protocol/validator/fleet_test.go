@@ -101,7 +101,7 @@ func TestACommitteeThatWithholdsCostsASecondTryAndIsBenched(t *testing.T) {
 		func(f proof.Filled) bool { return int(f.Committee) == guilty && f.State == proof.Withheld },
 	)
 	if retried.Seal.View != 1 || retried.Header.Proposer != leader || retried.Header.Endorsers.Has(guilty) || !blamed ||
-		!c.log.Epoch().Benched(guilty) {
+		!c.log.Epoch().Benched(c.log.Params(), guilty) {
 		t.Fatalf("view %d sealed %+v", retried.Seal.View, retried.Closings())
 	}
 	if retried.Header.Endorsers == 0 {

@@ -200,7 +200,7 @@ func (p *Pool) Censored() bool {
 // lastTurn returns the last round of a block in which this validator's committee could have had a batch, or 0.
 func (p *Pool) lastTurn(s *env.Summary) uint64 {
 	params, last := p.env.Params, min(s.Block.Header.Round, s.Before.Gate(s.Before.Round))
-	if !p.seat.Seated || p.seat.Leader == p.env.Self || s.Before.Benched(p.seat.Committee) {
+	if !p.seat.Seated || p.seat.Leader == p.env.Self || s.Before.Benched(p.env.Params, p.seat.Committee) {
 		return 0
 	}
 	turn := params.NextSlot(p.seat.Committee, last-min(last, params.Cycle()))

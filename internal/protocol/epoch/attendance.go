@@ -1,0 +1,83 @@
+package epoch
+
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+const (
+	// missingAfter is how many batches in a row a validator must miss, if only its leaders' word counts.
+	missingAfter = 3
+	// signedFor is for how many blocks a vote in a seal counts.
+	signedFor = 4
+)
+
+func (s *State) noteAttendance(members []ledger.ValidatorID, report ledger.Attendance) {
+	if report == (ledger.Attendance{}) {
+		return
+	}
+	for seat, id := range members {
+		for len(s.missed) <= int(id) {
+			s.missed = append(s.missed, 0)
+		}
+		s.missed[id] = min(s.missed[id]+1, missingAfter)
+		if (report.Prompt|report.Late)>>seat&1 != 0 {
+			s.missed[id] = 0
+		}
+	}
+}
+
+// Witnessed returns the state that knows who signed the last header. From protocol 5 on, it comes before each After.
+// A seal needs only a quorum, so one that is not in it may merely be slow. But nobody can put the dead in it.
+func (s *State) Witnessed(fleet proof.Group, votes *proof.Votes) *State {
+	next := *s
+	next.signed = make([]uint8, len(fleet.Roster.Validators))
+	for id, left := range s.signed {
+		next.signed[id] = left - min(left, 1)
+	}
+	for seat, id := range fleet.Members {
+		if votes.Seal.Signers.Has(seat) || votes.Endorsement != nil && votes.Endorsement.Signers.Has(seat) {
+			next.signed[id] = signedFor
+		}
+	}
+	return &next
+}
+
+// absences, before protocol 5, tells the missing from those who only share a committee with too many of them. A draw that
+// took both for dead would spread the wrong ones, and stall further committees in every epoch.
+func (s *State) absences() func(ledger.ValidatorID) absence {
+	unreported := map[ledger.ValidatorID]bool{}
+	for c := range s.Stalled().All() {
+		for _, id := range s.Plan.Committees[c].Members {
+			unreported[id] = true
+		}
+	}
+	return func(id ledger.ValidatorID) absence {
+		switch {
+		case int(id) < len(s.missed) && s.missed[id] >= missingAfter:
+			return missing
+		case unreported[id]:
+			return unheard
+		}
+		return present
+	}
+}
+
+// doubts, from protocol 5 on, counts only on those who have signed lately, or voted for the last batch of a working committee.
+// One that an amendment adds or changes has yet to start in its new form.
+func (s *State) doubts(next *ledger.Roster) func(ledger.ValidatorID) absence {
+	reported, now := s.absences(), next.After(int(s.Plan.Amendments))
+	return func(id ledger.ValidatorID) absence {
+		switch {
+		case !now.Has(id) || now.Validators[id] != next.Validators[id]:
+			return missing
+		case int(id) < len(s.signed) && s.signed[id] > 0:
+			return present
+		case reported(id) != present || int(id) < len(s.missed) && s.missed[id] > 0 || slices.Contains(s.Plan.Reserves, id):
+			return missing
+		}
+		return present
+	}
+}
