@@ -147,18 +147,24 @@ func (b *Books) unfit(k ProcessorKey) bool {
 	return book == nil || !b.mayTake(book, k.Key)
 }
 
+// awaitsSwitch reports whether an amendment must wait until a pending switch of protocol is in force. It would come under the new
+// rules, while old programs still vote. From protocol 5 on, one that only suspends or replaces processors' keys need not, so
+// no later protocol may judge such an amendment otherwise.
+func (b *Books) awaitsSwitch(a *Amendment) bool {
+	urgent := Amendment{Previous: a.Previous, Suspensions: a.Suspensions, ProcessorKeys: a.ProcessorKeys}
+	return b.Pending.Protocol != b.Roster.Protocol && (b.Roster.Protocol < Protocol5 || urgent.Terms() != a.Terms())
+}
+
 // amend makes the cheap checks first, so that replaying an amendment that has failed costs little.
 //
 // A bundle is admitted whole, and an approved amendment is no secret. So one that replaces its own submitter's key must end its
 // bundle, or whoever has that key could spend behind it. Another processor can still submit an amendment that was refused for that.
-//
-// Nothing may follow a switch of protocol until that is in force. It would come under the new rules, while old programs still vote.
 func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bool) Outcome {
 	if !b.chargeCostly(p) {
 		return OverQuota
 	}
 	var a Amendment
-	if b.Pending.Protocol != b.Roster.Protocol || canon.Decode(e.Body, &a) != nil || a.Kind() != e.Kind || b.clashes(&a) {
+	if canon.Decode(e.Body, &a) != nil || b.awaitsSwitch(&a) || a.Kind() != e.Kind || b.clashes(&a) {
 		return Invalid
 	}
 	next, err := b.Pending.Amend(scheme, &a)
@@ -166,6 +172,8 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bo
 	case errors.Is(err, ErrUnapproved):
 		return Unauthorized
 	case err != nil || slices.ContainsFunc(a.ProcessorKeys, b.unfit):
+		return Invalid
+	case b.Roster.Protocol >= Protocol5 && len(a.Validators) > 0 && !b.handsOver(next):
 		return Invalid
 	case !endsBundle && slices.ContainsFunc(a.ProcessorKeys, func(k ProcessorKey) bool { return k.Processor == p }):
 		return Unauthorized

@@ -135,3 +135,26 @@ func TestOperatorsJoinAndTheThresholdStaysAMajority(t *testing.T) {
 	sixth.NewOperators[0], _ = b.Party("another")
 	b.log("four of six", b.approvedBy(sixth, 0, 1, 4), ledger.Posted)
 }
+
+func TestASuspensionNeedNotWaitForASwitch(t *testing.T) {
+	for protocol, want := range map[ledger.Protocol]ledger.Outcome{ledger.Protocol4: ledger.Invalid, ledger.Protocol5: ledger.Posted} {
+		b := bankOf(t, testnet.Shape{Reserves: 1, Protocol: protocol})
+		b.log("the switch", b.approvedBy(ledger.Amendment{Protocol: protocol + 1}, 0, 1, 2), ledger.Posted)
+		both := removal(8)
+		both.Suspensions = []ledger.Suspension{{Processor: 1, Suspended: true}}
+		b.log("a suspension with a removal", b.approvedBy(both, 0, 1, 2), ledger.Invalid)
+		b.log("a suspension", b.approvedBy(ledger.Amendment{Suspensions: both.Suspensions}, 0, 1, 2), want)
+	}
+}
+
+// Four validators are a quorum of six, and not of seven.
+func TestTheLogRefusesMoreJoinersThanCanStart(t *testing.T) {
+	for protocol, want := range map[ledger.Protocol]ledger.Outcome{ledger.Protocol4: ledger.Posted, ledger.Protocol5: ledger.Invalid} {
+		b := bankOf(t, testnet.Shape{Committees: 1, Protocol: protocol})
+		for _, outcome := range []ledger.Outcome{ledger.Posted, ledger.Posted, want} {
+			id := len(b.Sealed.Pending.Validators)
+			joiner, _, _ := b.Validator(id)
+			b.log("a joiner", b.approvedBy(ledger.Amendment{Validators: []ledger.Change{{ID: ledger.ValidatorID(id), Validator: joiner}}}, 0, 1, 2), outcome)
+		}
+	}
+}

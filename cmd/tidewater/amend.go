@@ -152,7 +152,7 @@ func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
 		return err
 	}
 	// It may come into force together with those that are pending. Only here, with a validator to ask, is that known.
-	if err := founding.CheckQuorum(roster.After(inForce), review.After); err != nil {
+	if err := review.After.CheckQuorum(roster.After(inForce)); err != nil {
 		return fmt.Errorf("%w, counting the pending amendments; wait until those are in force, and their validators vote", err)
 	}
 	if err := founding.Write(c.Out, proposal); err != nil {
@@ -186,7 +186,7 @@ func printReview(out *output, r *founding.Review, last string) error {
 		"%d validators stay as they are. Approve only while %d of those are voting.\n"+
 		"%d of %d operators must approve the terms %s\n%s",
 		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
-		founding.Staying(r.Before, r.After), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Approvers()), r.Terms, last)
+		r.After.Staying(r.Before), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Approvers()), r.Terms, last)
 }
 
 type amendShowCommand struct{ proposalFlags }

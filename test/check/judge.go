@@ -73,7 +73,7 @@ var needFaults = map[string][]string{
 }
 
 const (
-	formatVersion        = 4
+	formatVersion        = 5
 	nonceSize, maxHailed = 16, 64
 )
 

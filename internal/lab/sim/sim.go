@@ -73,7 +73,11 @@ type knownStall struct{}
 // Run plays one seed of a scenario.
 func Run(seed uint64, scenario Scenario, options Options) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
-	w := newWorld(seed, scenario.shape(random), random, options)
+	shape := scenario.shape(random)
+	if _, listed := Named(scenario.Name); listed && shape.Protocol == 0 {
+		shape.Protocol = protocolOf(seed)
+	}
+	w := newWorld(seed, shape, random, options)
 	w.result.Scenario = scenario.Name
 	if entry, listed := expected.ListedSeed(scenario.Name, seed); listed {
 		w.result.Listed = &entry

@@ -10,6 +10,20 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+// protocolOf gives one seed in eight to each older protocol, and the rest to the one that new networks use.
+func protocolOf(seed uint64) ledger.Protocol {
+	return min(ledger.FirstProtocol+ledger.Protocol(seed%8), ledger.LatestProtocol)
+}
+
+// outdated has a network begin with one of the older protocols.
+func outdated(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
+	return func(random *rand.Rand) Shape {
+		shape := usual(random)
+		shape.Protocol = ledger.FirstProtocol + ledger.Protocol(random.IntN(int(ledger.LatestProtocol-ledger.FirstProtocol)))
+		return shape
+	}
+}
+
 // switchProtocol submits a switch to the latest protocol, as soon as the sender can.
 func (w *world) switchProtocol() {
 	w.every(beat, func() bool {
@@ -44,7 +58,7 @@ func falseVersioner(m *machine) {
 			return message
 		}
 		candidate := d.Candidate
-		candidate.Header.Version = ledger.FirstProtocol + ledger.LatestProtocol - d.Header.Version
+		candidate.Header.Version = m.w.founding.Protocol + ledger.LatestProtocol - d.Header.Version
 		m.w.result.Events["header of another protocol"]++
 		return m.redraft(d, func(lie *wire.Draft) { lie.Candidate, lie.Lock = candidate, nil })
 	})

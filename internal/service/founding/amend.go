@@ -224,7 +224,7 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	if err := p.checkKeys(before, after); err != nil {
 		return nil, err
 	}
-	if err := CheckQuorum(before, after); err != nil {
+	if err := after.CheckQuorum(before); err != nil {
 		return nil, fmt.Errorf("%w; add, re-key or move fewer at a time", err)
 	}
 	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}

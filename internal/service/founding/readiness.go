@@ -52,7 +52,7 @@ func (r *Readiness) Check(inForce *ledger.Roster, present []client.Presence) err
 	var absent []ledger.ValidatorID
 	voting := 0
 	for _, id := range after.Fleet {
-		if stays(inForce, after, id) && stays(before, after, id) && slices.ContainsFunc(present, func(p client.Presence) bool { return p.Validator == id }) {
+		if after.Keeps(inForce, id) && after.Keeps(before, id) && slices.ContainsFunc(present, func(p client.Presence) bool { return p.Validator == id }) {
 			voting++
 		} else {
 			absent = append(absent, id)
@@ -86,7 +86,7 @@ func (r *Readiness) checkCommittees(inForce *ledger.Roster, present []client.Pre
 			case p.Committee != c:
 			case leaves && replaced < joiners:
 				lost, replaced = append(lost, p.Validator), replaced+1
-			case leaves || stays(inForce, after, p.Validator):
+			case leaves || after.Keeps(inForce, p.Validator):
 				voting++
 			default:
 				lost = append(lost, p.Validator)
@@ -108,7 +108,7 @@ func (r *Readiness) checkPrograms(inForce *ledger.Roster, present []client.Prese
 	after := r.Review.After
 	params, unready, seated := after.Genesis.Params, slices.Clone(after.Fleet), map[int]int{}
 	for _, p := range present {
-		if i := slices.Index(unready, p.Validator); i >= 0 && p.LatestProtocol >= after.Protocol && stays(inForce, after, p.Validator) {
+		if i := slices.Index(unready, p.Validator); i >= 0 && p.LatestProtocol >= after.Protocol && after.Keeps(inForce, p.Validator) {
 			unready = slices.Delete(unready, i, i+1)
 			seated[p.Committee]++
 		}

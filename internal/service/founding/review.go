@@ -155,27 +155,3 @@ func keysEverHeld(roster *ledger.Roster) map[keys.Public]bool {
 	}
 	return held
 }
-
-// Staying counts the validators of a later fleet that have the same keys and address in an earlier one.
-func Staying(earlier, later *ledger.Roster) (count int) {
-	for _, id := range later.Fleet {
-		if stays(earlier, later, id) {
-			count++
-		}
-	}
-	return count
-}
-
-func stays(earlier, later *ledger.Roster, id ledger.ValidatorID) bool {
-	v := &later.Validators[id]
-	return earlier.Has(id) && sameKeys(&earlier.Validators[id], v) && earlier.Validators[id].Address == v.Address
-}
-
-// CheckQuorum refuses a later fleet that cannot seal with just the validators that stay as they are. The others must be
-// started anew, and one that starts on an empty disk votes only once the rest have sealed without it.
-func CheckQuorum(earlier, later *ledger.Roster) error {
-	if staying, quorum := Staying(earlier, later), ledger.Quorum(len(later.Fleet)); staying < quorum {
-		return fmt.Errorf("the log would stop: a quorum would be %d, and only %d validators stay as they are", quorum, staying)
-	}
-	return nil
-}
