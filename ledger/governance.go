@@ -147,12 +147,12 @@ func (b *Books) unfit(k ProcessorKey) bool {
 	return book == nil || !b.mayTake(book, k.Key)
 }
 
-// awaitsSwitch reports whether an amendment must wait until a pending switch of protocol is in force. It would come under the new
+// AwaitsSwitch reports whether an amendment must wait until a pending switch of protocol is in force. It would come under the new
 // rules, while old programs still vote. From protocol 5 on, one that only suspends or replaces processors' keys need not, so
 // no later protocol may judge such an amendment otherwise.
-func (b *Books) awaitsSwitch(a *Amendment) bool {
+func (a *Amendment) AwaitsSwitch(inForce, pending *Roster) bool {
 	urgent := Amendment{Previous: a.Previous, Suspensions: a.Suspensions, ProcessorKeys: a.ProcessorKeys}
-	return b.Pending.Protocol != b.Roster.Protocol && (b.Roster.Protocol < Protocol5 || urgent.Terms() != a.Terms())
+	return pending.Protocol != inForce.Protocol && (inForce.Protocol < Protocol5 || urgent.Terms() != a.Terms())
 }
 
 // amend makes the cheap checks first, so that replaying an amendment that has failed costs little.
@@ -164,7 +164,7 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bo
 		return OverQuota
 	}
 	var a Amendment
-	if canon.Decode(e.Body, &a) != nil || b.awaitsSwitch(&a) || a.Kind() != e.Kind || b.clashes(&a) {
+	if canon.Decode(e.Body, &a) != nil || a.AwaitsSwitch(b.Roster, b.Pending) || a.Kind() != e.Kind || b.clashes(&a) {
 		return Invalid
 	}
 	next, err := b.Pending.Amend(scheme, &a)

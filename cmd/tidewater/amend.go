@@ -136,9 +136,6 @@ func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	if roster.Protocol != roster.After(inForce).Protocol {
-		return fmt.Errorf("the switch to protocol %d is pending, and the log takes no amendment until it is in force", roster.Protocol)
-	}
 	changes, err := c.changes(roster)
 	if err != nil {
 		return err
@@ -150,6 +147,9 @@ func (c *amendProposeCommand) Run(ctx context.Context, out *output) error {
 	review, err := proposal.Review(roster.Genesis)
 	if err != nil {
 		return err
+	}
+	if review.After.Amendments[len(roster.Amendments)].AwaitsSwitch(roster.After(inForce), roster) {
+		return fmt.Errorf("the switch to protocol %d is pending, and the log takes no amendment like this until it is in force", roster.Protocol)
 	}
 	// It may come into force together with those that are pending. Only here, with a validator to ask, is that known.
 	if err := review.After.CheckQuorum(roster.After(inForce)); err != nil {

@@ -41,7 +41,11 @@ func newStretched(t *testing.T, protocol ledger.Protocol, seed uint64, repeats b
 	pay()
 	newcomer, _ := s.Network.Party("newcomer")
 	a := &ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}}}
-	for id, v := range s.Network.Genesis.Validators {
+	rekeyed := s.Network.Genesis.Validators
+	if protocol >= ledger.Protocol5 { // a quorum must stay
+		rekeyed = rekeyed[:ledger.Faults(len(rekeyed))]
+	}
+	for id, v := range rekeyed {
 		fresh, _, _ := s.Network.Validator(100 + id)
 		v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
 		a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
@@ -63,7 +67,7 @@ func newStretched(t *testing.T, protocol ledger.Protocol, seed uint64, repeats b
 	o.Checkpoints = t.TempDir()
 	l.audit(o)
 	saved, _ := filepath.Glob(filepath.Join(o.Checkpoints, "*"))
-	if r := s.State.Roster(); len(saved) < 5 || r.Protocol != ledger.Protocol4 || !r.Suspended(1) || len(r.Processors) != 3 {
+	if r := s.State.Roster(); len(saved) < 5 || r.Protocol != max(protocol, ledger.Protocol4) || !r.Suspended(1) || len(r.Processors) != 3 {
 		t.Fatalf("the log has %d checkpoints and %d amendments, and went from protocol %d to %d", len(saved), len(r.Amendments), protocol, r.Protocol)
 	}
 	l.bounds = slices.Concat([]string{""}, saved, []string{""})
