@@ -28,8 +28,12 @@ func (p HistoryPath) top(leaf canon.Hash, index, leaves uint64) canon.Hash {
 
 // lastSubtree returns the node that is so many levels above the last leaf of the block's History.
 func (b *Block) lastSubtree(level int) canon.Hash {
-	index := (b.Header.Height - 1) & (1<<level - 1)
-	return b.Ancestry[:min(bits.OnesCount64(index), len(b.Ancestry))].top(b.Header.Previous, index, index+1)
+	return b.Ancestry.lastSubtree(b.Header.Previous, b.Header.Height-1, level)
+}
+
+func (p HistoryPath) lastSubtree(leaf canon.Hash, index uint64, level int) canon.Hash {
+	index &= 1<<level - 1
+	return p[:min(bits.OnesCount64(index), len(p))].top(leaf, index, index+1)
 }
 
 // NextAncestry returns the Ancestry of the next block, if that is of protocol 4 or later.
@@ -39,6 +43,30 @@ func (b *Block) NextAncestry() HistoryPath {
 	}
 	full := bits.TrailingZeros64(b.Header.Height)
 	return slices.Concat(HistoryPath{b.lastSubtree(full)}, b.Ancestry[full:])
+}
+
+// Ancestor is what a block's Ancestry says of an earlier block: the largest subtree that ends with that one's header.
+type Ancestor struct {
+	Height  uint64
+	subtree canon.Hash
+}
+
+// Ancestors returns the blocks that b names besides its parent, highest first. The first is the parent's parent.
+func (b *Block) Ancestors() (named []Ancestor) {
+	end := b.Header.Height - 1
+	for _, subtree := range b.Ancestry {
+		if end > 1 && !subtree.IsZero() {
+			named = append(named, Ancestor{end - 1, subtree})
+		}
+		end &= end - 1
+	}
+	return named
+}
+
+// Is reports whether b has the ancestor's header.
+func (a Ancestor) Is(b *Block) bool {
+	return b.Header.Height == a.Height && (!b.Header.hasHistory() || len(b.Ancestry) == bits.OnesCount64(a.Height-1)) &&
+		a.subtree == b.NextAncestry().lastSubtree(b.Header.Hash(), a.Height, bits.TrailingZeros64(a.Height+1))
 }
 
 func (h *Header) hasHistory() bool { return h.Version >= ledger.Protocol4 }

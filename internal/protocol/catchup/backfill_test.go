@@ -213,6 +213,40 @@ func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
 	w.complete(5 * time.Minute)
 }
 
+// No manifest that peers hold names these blocks. At first, peers give a log of retired keys below them.
+func TestAncestryLeadsPastALostBlock(t *testing.T) {
+	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol4, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	sealer, thieves := n.Sealer(), n.Sealer()
+	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
+	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
+		sealer.Seal()
+	}
+	truth := pastOf(t, sealer)
+	for _, lost := range []catchup.Span{{First: 3, Last: 3}, {First: 20, Last: 20}, {First: 21, Last: 21}, {First: 32, Last: 32}, {First: 16, Last: 23}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			w := truth.world(t, 0, catchup.Config{})
+			w.restore(w.top(), time.Minute)
+			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+				if m, ok := answer.(*wire.Blocks); ok {
+					for i, b := range m.Blocks {
+						if b.Header.Height < lost.First {
+							m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
+						}
+					}
+				}
+				return lacking(lost)(peer, request, answer)
+			}
+			w.until("a forgery", 20*time.Minute, func() bool { return w.events["false_source"] > 0 })
+			w.settlesOn(catchup.Span{First: 1, Last: lost.Last})
+			w.conduct = lacking(lost)
+			w.settlesOn(lost)
+			w.conduct = honest
+			w.complete(5 * time.Minute)
+		})
+	}
+}
+
 // Peers hold the manifests of blocks 37 to 47 and 49 to 59. The head names the first until the log goes on, and then the second.
 func TestBlocksBelowALostOneComeIfAManifestNamesThem(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -15,7 +15,7 @@ import (
 const maxLandings = 4
 
 // bridge takes a descent past a block that nobody gives. A header names a manifest, which names every block of its scan, so
-// those are chained to the head without the blocks between. Nothing else leads past a block, and no seal is believed.
+// those are chained to the head without the blocks between. Under protocol 3 nothing else leads past a block, and no seal is believed.
 type bridge struct {
 	fetcher  *fetcher  // nil until needed
 	wanted   bool      // the next step looks for a manifest that it lacks
