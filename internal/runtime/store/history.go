@@ -56,7 +56,7 @@ func (s *Store) dropTentative() error {
 
 func (s *Store) beginHistory() (err error) {
 	if s.history == nil {
-		if s.history, err = newWriter(s.blocks.dir, s.blocks.nextNumber(), historySeries, new(wal.Live)); err == nil {
+		if s.history, err = newWriter(s.blocks.dir, s.blocks.nextNumber(), historySeries, label{}, new(wal.Live)); err == nil {
 			s.blocks.begin(s.history.segment)
 		}
 	}

@@ -130,7 +130,7 @@ func TestBlocksOfAnInterimHideNoForgottenVote(t *testing.T) {
 		faulty, _ := badSectors(fs, errorfs.OpFileReadAt, newest)
 		interim := s.start(t, faulty)
 		s.appendBlocks(t, interim.Store, 1, s.height())
-		must(t, interim.Close())
+		must(t, errors.Join(interim.owner.set(uint64(owner)+1), interim.Close()))
 		store, err := Open(dir, Options{FS: options(fs).FS, Owner: &owner})
 		must(t, err)
 		_, live, err := store.Load(s.network.Roster, s.network.Scheme)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,7 +62,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 		}
 	}
 	s.loaded.top, s.loaded.unread = s.Height(), unread
-	s.scrub.once.Do(func() { s.startScrub(time.Since(began)) })
+	s.scrub.once.Do(func() { s.startScrub(lineage{roster: state.Roster(), height: state.Height()}, time.Since(began)) })
 	return state, s.Live(), s.Err()
 }
 
@@ -70,12 +71,15 @@ func (s *Store) accept(founding *ledger.Roster) error {
 	if s.foreign(founding) {
 		return errForeign
 	}
-	if err := s.checkOwner(); err != nil {
+	if err := cmp.Or(s.checkOwner(), s.checkLabel(founding)); err != nil {
 		return err
 	}
 	if err := s.stopIfUnknown(s.blocks.survey(s.Checkpoints())); err != nil {
 		return err
 	}
+	s.wal.mu.Lock()
+	s.wal.label.network = markOf(founding)
+	s.wal.mu.Unlock()
 	return s.begin()
 }
 

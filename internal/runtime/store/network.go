@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // A block does not name its network, and one is replayed only on top of a state. So a pruned log of another network would
@@ -42,11 +43,49 @@ func (s *Store) foreign(founding *ledger.Roster) bool {
 }
 
 // checkOwner refuses another validator's folder. Its Floor vouches for that validator's votes, and this one could contradict
-// its own by it. A folder without the mark, as older programs wrote it, is taken to be this one's.
+// its own by it.
 func (s *Store) checkOwner() error {
 	if marked := s.owner.value.Load(); marked != 0 && s.self != 0 && marked != s.self {
 		return fmt.Errorf("%w validator %d, and this is validator %d: check data_dir and the volume, or start on an empty folder", ErrMisplaced, marked-1, s.self-1)
 	}
+	return nil
+}
+
+// checkLabel refuses a write-ahead log that has come from another folder, whatever the marks say.
+func (s *Store) checkLabel(founding *ledger.Roster) error {
+	switch l := s.labelled; {
+	case l.network != 0 && l.network != markOf(founding):
+		return errStray("another network", s.blocks.dir.join(s.blocks.newest.name()))
+	case l.owner != 0 && s.self != 0 && l.owner != s.self:
+		return errStray(fmt.Sprint("validator ", l.owner-1), s.blocks.dir.join(s.blocks.newest.name()))
+	}
+	return nil
+}
+
+func errStray(whose, evidence string) error {
+	return fmt.Errorf("%w %s, going by %s: check data_dir and the volume, take out any files that were copied into it, or start on an empty folder",
+		ErrMisplaced, whose, evidence)
+}
+
+// lineage finds blocks of another log among those below the loaded state, most of which no start replays.
+type lineage struct {
+	roster *ledger.Roster
+	height uint64
+
+	last *proof.Header
+	in   string // the segment that has it
+}
+
+// admit takes blocks in ascending order.
+func (l *lineage) admit(h *proof.Header, in string) error {
+	switch {
+	case h.Height > l.height:
+	case l.roster.Former(h.Roster) == nil:
+		return errStray("another network", in)
+	case l.last != nil && l.last.Height+1 == h.Height && l.last.Hash() != h.Previous:
+		return errStray("two logs", fmt.Sprintf("block %d in %s and block %d in %s", l.last.Height, l.in, h.Height, in))
+	}
+	l.last, l.in = h, in
 	return nil
 }
 

@@ -2,11 +2,17 @@ package store
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -25,18 +31,70 @@ func TestAJournalOfUnknownOwnerVouchesForNoVotes(t *testing.T) {
 			writeFile(t, fs, mark, []byte("junk"))
 			return fs
 		},
+		"missing": func(t *testing.T, fs *vfs.MemFS, mark string) vfs.FS {
+			must(t, fs.Remove(mark))
+			return fs
+		},
 		"unreadable": func(_ *testing.T, fs *vfs.MemFS, mark string) vfs.FS {
 			faulty, _ := badSectors(fs, errorfs.OpFileReadAt, mark)
 			return faulty
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := s.written(t)
-			if start(t, fs, 0).Floor == nil {
+			fs := s.written(t) // without labels, as earlier programs wrote it
+			if start(t, killed(fs), 0).Floor == nil {
 				t.Fatal("its owner does not trust it")
 			}
 			if live := start(t, spoil(t, fs, fs.PathJoin(dir, "validator")), 1); live.Floor != nil || live.Height != s.height() {
 				t.Errorf("another validator has the floor %v at height %d of %d", live.Floor, live.Height, s.height())
+			}
+		})
+	}
+}
+
+func TestAnothersJournalIsRefusedWithoutItsFoldersMarks(t *testing.T) {
+	s := told()
+	theirs := s.written(t)
+	must(t, s.runOn(owned(theirs), (*Store).Flush))
+	stray := newestSegment(t, theirs)
+	for name, c := range map[string]struct {
+		owner    ledger.ValidatorID
+		founding *ledger.Roster
+	}{"validator 0": {1, s.network.Roster}, "another network": {0, testnet.New(testnet.Shape{Seed: 7}).Roster}} {
+		fs := vfs.NewMem()
+		o := Options{FS: options(fs).FS, Owner: &c.owner}
+		must(t, Create(dir, o))
+		writeFile(t, fs, stray, readFile(t, theirs, stray))
+		before := list(t, fs, "log")
+		store, err := Open(dir, o)
+		must(t, err)
+		if _, _, err := store.Load(c.founding, s.network.Scheme); !errors.Is(err, ErrMisplaced) || !strings.Contains(err.Error(), name+", going by "+stray) {
+			t.Errorf("with a segment of %s, loading gave %v", name, err)
+		}
+		if must(t, store.Close()); !slices.Equal(list(t, fs, "log"), before) {
+			t.Errorf("with a segment of %s, the folder was changed", name)
+		}
+	}
+}
+
+func TestOldBlocksOfAnotherLogStopTheStore(t *testing.T) {
+	s := told()
+	for name, network := range map[string]*testnet.Network{"another network": testnet.New(testnet.Shape{Seed: 7}), "two logs": s.network} {
+		synctest.Test(t, func(t *testing.T) {
+			fs, sealer := s.prunedDisk(t), network.Sealer()
+			must(t, s.runOn(options(fs), func(store *Store) error {
+				for range store.Holes()[0].Last {
+					sealer.Seal()
+				}
+				time.Sleep(scrubRetry)
+				return store.Keep(catchup.Keep{Blocks: sealer.Blocks})
+			}))
+			store, err := Open(dir, options(fs))
+			must(t, err)
+			defer store.Close()
+			_, _, _ = store.Load(s.network.Roster, s.network.Scheme) // the scrub may be quick enough to fail it
+			if time.Sleep(scrubRetry); !errors.Is(store.Err(), ErrMisplaced) || !strings.Contains(store.Err().Error(), name) || store.Checked(time.Now(), nil) {
+				t.Errorf("with blocks of %s it vouches for %d, and says %v", name, store.Sound(), store.Err())
 			}
 		})
 	}

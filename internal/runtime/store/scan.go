@@ -21,6 +21,7 @@ type scanned struct {
 	// unread is the first read that failed. What it missed may be whole, so nothing durable may be based on this scan.
 	unread error
 	tail   tail
+	label  label
 
 	from  uint32          // a waypoint stands for what is before this offset
 	sound map[extent]bool // batches
@@ -43,8 +44,10 @@ func scanFrom(dir folder, g *segment, w *waypoint) (*scanned, error) {
 	}
 	found := w.resume(file, info.Size())
 	frames, err := walk(file, int64(found.from), info.Size(), g.salt)
+	var unlabelled error
+	found.label, unlabelled = file.label()
 	begun := found.from > 0 || slices.ContainsFunc(frames, func(f frame) bool { return f.kind == kindMark })
-	found.suspect, found.unread, found.sound = err != nil || !begun, err, map[extent]bool{}
+	found.suspect, found.unread, found.sound = err != nil || !begun, cmp.Or(err, unlabelled), map[extent]bool{}
 	durable := found.from
 	for _, f := range frames {
 		durable = max(durable, f.durable)

@@ -80,7 +80,7 @@ func (s *Store) Sound() uint64 {
 	return height
 }
 
-func (s *Store) startScrub(loading time.Duration) {
+func (s *Store) startScrub(own lineage, loading time.Duration) {
 	delay := min(scrubDelay*(loading-longStart), maxScrubDelay)
 	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
@@ -90,7 +90,7 @@ func (s *Store) startScrub(loading time.Duration) {
 		for s.pause(delay); s.Err() == nil; {
 			var blockErr, pageErr error
 			s.scrub.woke = time.Now()
-			blocks, blockErr = s.scrubBlocks(blocks)
+			blocks, blockErr = s.scrubBlocks(blocks, own)
 			pages, pageErr = s.scrubPages(pages)
 			err := errors.Join(blockErr, pageErr, s.scrubHoles(), s.stopIfUnknown(s.blocks.rescan()), s.resumPages())
 			if err != nil && s.Err() == nil {
@@ -114,7 +114,7 @@ func undecided(err error) bool {
 
 // scrubBlocks goes oldest first, since an archive's claim begins at block 1. It returns a span that covers
 // the blocks that it could not read, and why it could not read the first.
-func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error) {
+func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, failure error) {
 	left = catchup.Span{First: 1}
 	var last *segment
 	for height := span.First; ; height++ {
@@ -133,6 +133,9 @@ func (s *Store) scrubBlocks(span catchup.Span) (left catchup.Span, failure error
 		b, err := s.Block(height)
 		if err == nil {
 			s.scrub.read += catchup.BlockSize(b)
+			if err := own.admit(&b.Header, s.blocks.dir.join(g.name())); err != nil {
+				s.stop(err)
+			}
 		} else if undecided(err) {
 			if left.Last = height; failure == nil {
 				left.First, failure = height, err

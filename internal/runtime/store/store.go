@@ -75,6 +75,7 @@ type Store struct {
 
 	network      mark
 	owner        mark
+	labelled     label // the newest segment of the write-ahead log, as Open found it
 	pruned       mark
 	prunedFleet  mark
 	tentative    tentativeMark

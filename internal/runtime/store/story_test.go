@@ -215,7 +215,7 @@ func (s *story) startWith(t testing.TB, o Options) started {
 
 func created(t testing.TB) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
-	must(t, Create(dir, options(fs)))
+	must(t, Create(dir, owned(fs)))
 	return fs
 }
 

@@ -13,6 +13,7 @@ type walHead struct {
 	mu     sync.Mutex // not held during Sync's wait
 	active *writer
 	series string // of the active segment, and the next
+	label  label  // of the next
 	live   wal.Live
 	needed uint32 // where the active segment's last record ends
 }
@@ -20,15 +21,16 @@ type walHead struct {
 // readWAL takes what is live from the newest segment.
 func (s *Store) readWAL() error {
 	head, newest := &s.wal, s.blocks.newest
-	if head.series = walSeries; newest == nil {
+	if head.series, head.label.owner = walSeries, s.self; newest == nil {
 		return nil
 	}
 	found, err := s.blocks.learnByScan(newest, s.checkpoints.waypoint(newest))
 	if err != nil {
 		return err
 	}
-	head.live = found.live
-	ownerless := s.owner.damaged || s.owner.unread != nil // its Floor may be another validator's
+	head.live, s.labelled = found.live, found.label
+	unmarked := s.owner.damaged || s.self != 0 && s.owner.value.Load() == 0
+	ownerless := unmarked && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
 	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless
 	if lost {
 		head.live.Apply(new(wal.Lost))
@@ -46,7 +48,7 @@ func (s *Store) readWAL() error {
 
 func (s *Store) beginSegment() error {
 	head := &s.wal
-	next, err := newWriter(s.blocks.dir, s.blocks.nextNumber(), head.series, &head.live)
+	next, err := newWriter(s.blocks.dir, s.blocks.nextNumber(), head.series, head.label, &head.live)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,26 @@
+# 108: another's votes and blocks passed for a validator's own
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**How it showed.** It was known from the fixes of W3a and D1f. On four real validators of 2e56cfb, one's `log/` was copied over another's in a blackout. That one started with `journal_intact=true`.
+Given a neighbour's folder without the file `validator`, it took the folder, and so spoilt the owner's journal.
+
+**Cause.** Only files beside `log/` said whose it was, a missing one meant "mine", and nothing compared old blocks with the log.
+
+**Fix.** Each segment of the write-ahead log names its validator and network (`internal/runtime/store/label.go`), and a start refuses a newest one of another's.
+With neither a label nor the file, the votes are not trusted. Every release wrote that file, so an upgrade loses nothing.
+The scrub stops the validator at a block of an unknown roster, or one that the next does not name. It names the files, and deletes nothing.
+
+| Where to name the owner | Verdict |
+|---|---|
+| A new kind of record | e0575b3 would refuse the folder |
+| A file for each segment | It is not copied with the segment, and going back makes segments without one |
+| In the salt | Fewer secret bits against forged frames |
+| **A `Floor` that the next record withdraws** | Earlier programs read it and ignore it. Only this was built |
+
+**Tests.** `TestAnothersJournalIsRefusedWithoutItsFoldersMarks`, `TestOldBlocksOfAnotherLogStopTheStore` and the case `missing` of `TestAJournalOfUnknownOwnerVouchesForNoVotes`. Each failed without the fix.
+
+**Cost.** 66 bytes in each segment, and a header's hash for each block that the scrub reads.
+
+**What remains.** A segment that an earlier program wrote has no label, so it passes if it is copied into a marked folder of the same network.
+Blocks of a second log of this network pass if they have a hole on each side.
