@@ -6,9 +6,13 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Cause.** Each check looked only at a row's width, or knew fewer kinds of space than the reader of cells.
 
-**Fix.** `internal/runtime/sheet/doubts.go` refuses a last line that stops in a number, two cells that may be one number in a table whose rows leave cells out, and cells between two quotes on one line. It finds hidden rows whatever space they have.
-Refusing every unended last line, or every short row, would refuse many sound files. So a cut inside a last reference still passes, and so does 1,200 where every row has all its cells. Both are sound tables, byte for byte.
+**Fix.** `internal/runtime/sheet/doubts.go` refuses a last line that stops in a number, two cells that may be one number, and cells between two quotes on one line. It finds hidden rows whatever space they have.
+Two cells may be one number if no quote parts them, they read as people write an amount, with any unit, and the row would still be sound with its later cells moved back.
 
-**Test.** `TestATableThatMayBeMisreadIsRefused`.
+**What failed.** The first fix doubted 1,200 only where some row left out cells, since a table of full rows is sound byte for byte. But a clerk who writes every amount so, and no reference, makes just that table. It also knew only `€` and `EUR` as units, and not `kr`.
 
-**Cost.** A whole file that ends in a number needs a line break there.
+**What still passes.** Refusing every unended last line would refuse many sound files, so a cut inside a last reference passes. So does `250000,101` among full rows, which is an amount and a short reference far more often than three decimals.
+
+**Tests.** `TestATableThatMayBeMisreadIsRefused`, and `TestANumberWithACommaIsRefusedThoughEveryRowIsFull`, which was seen to fail with the first fix. One case of the former required that 1,200 among full rows pay 1. The latter requires its refusal.
+
+**Cost.** A whole file that ends in a number needs a line break there. A file with commas whose references are short numbers, as in `950,101` or `1250,17`, needs quotes, semicolons or its amounts last. The error says so.

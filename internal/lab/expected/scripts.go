@@ -61,5 +61,4 @@ var Scripts = []Script{
 	{Bug: 405, Path: "tools/issue-hides-its-key-on-a-full-disk.py"},
 	{Bug: 241, Path: "connectors/after-lowered-to-0-skips-events.py"},
 	{Bug: 297, Path: "stress/others-holds-fill-a-gateway.py", Heavy: true},
-	{Bug: 230, Path: "connectors/every-amount-split-is-paid.py"},
 }

@@ -14,27 +14,23 @@ import (
 
 // doubts is what earlier rows and the file's end say about a row.
 type doubts struct {
-	end    byte  // the file's last character, if that is ASCII
-	cut    error // what is wrong if no line follows
-	usual  int   // the first row's width
-	ragged bool  // rows leave cells out, so their width does not show one cell too many
-	split  error // what is wrong if they do
-}
-
-// endOf takes UTF-8, or UTF-16 in either order.
-func endOf(text []byte) byte {
-	if text = bytes.TrimSuffix(text, []byte{0}); len(text) == 0 {
-		return 0
-	}
-	return text[len(text)-1]
+	text   []byte // the whole file, in UTF-8
+	raw    []byte // the part of it that has the last row
+	cut    error  // what is wrong if no line follows
+	usual  int    // the first row's width
+	ragged bool   // rows leave cells out, so their width does not show one cell too many
+	split  error  // what is wrong if they do
 }
 
 var (
 	account = regexp.MustCompile(`(?i)^(\d+:\d+|XT\d{17,})$`)
+	uuid    = regexp.MustCompile(`(?i)^[0-9a-f]{8}-`)
 	// fixedLength is a UUID or an IBAN, of which a part is never valid.
-	fixedLength = regexp.MustCompile(`(?i)^([0-9a-f]{8}-|XT)`)
-	// numberTail is what follows the comma in 1,200 and 12,50 € and 1,200.00 and 12,-.
-	numberTail = regexp.MustCompile(`^(\d{1,3}(\.\d*)?|\p{Pd}+)(\p{Sc}|[A-Z]{3})?$`)
+	fixedLength = regexp.MustCompile(uuid.String() + `|^XT`)
+	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
+	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+))$`)
+	// oddNumber, such as 250000,101, is far more often two cells.
+	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
 )
 
 func withoutSpace(text string) string { return strings.Join(strings.Fields(text), "") }
@@ -65,8 +61,13 @@ func (t *Table) checkDoubts(cells []string) error {
 	}
 	t.usual = cmp.Or(t.usual, len(cells))
 	t.ragged = t.ragged || len(cells) != t.usual || !blank(t.heading[len(cells):])
-	if t.split == nil {
-		t.split = t.splitNumber(cells)
+	for _, column := range t.columns[:t.required] {
+		switch both := t.joined(cells, column); {
+		case oneNumber.MatchString(both):
+			return t.errSplit(both)
+		case t.split == nil && oddNumber.MatchString(both):
+			t.split = t.errSplit(both)
+		}
 	}
 	if t.ragged {
 		return t.split
@@ -83,25 +84,36 @@ func (t *Table) hidesCells(cell string) bool {
 // mayBeCut reports whether a row, if it is the last, may have lost a cell or the end of a number. Many programs do not end their
 // last line, so that alone is no fault.
 func (t *Table) mayBeCut(cells []string) bool {
-	if t.end == '\n' || t.end == '\r' {
+	end := t.text[len(t.text)-1]
+	if end == '\n' || end == '\r' {
 		return false
 	}
 	last := len(cells) - 1
 	return len(cells) < t.width ||
-		t.end != '"' && slices.Contains(t.columns[:t.required], last) && !fixedLength.MatchString(withoutSpace(cells[last]))
+		end != '"' && slices.Contains(t.columns[:t.required], last) && !fixedLength.MatchString(withoutSpace(cells[last]))
 }
 
-// splitNumber returns an error if two cells may be one number with a comma in it, in a row that leaves out a cell at its end.
-func (t *Table) splitNumber(cells []string) error {
-	required := t.columns[:t.required]
-	if t.csv.Comma != ',' || len(cells) <= slices.Max(required)+1 {
-		return nil
+func isNumber(cell string) bool { return cell != "" && strings.Trim(cell, "0123456789") == "" }
+
+// joined returns a number with the next cell, if the row would be sound too with those as one cell, and its last left out.
+func (t *Table) joined(cells []string, column int) string {
+	required, head := t.columns[:t.required], strings.TrimSpace(cells[column])
+	if t.csv.Comma != ',' || len(cells) <= slices.Max(required)+1 || !isNumber(head) {
+		return ""
 	}
-	for _, i := range required {
-		if head := withoutSpace(cells[i]); head != "" && strings.Trim(head, "0123456789") == "" && numberTail.MatchString(withoutSpace(cells[i+1])) {
-			return t.At(fmt.Errorf("%.40q may be one number or two cells, since some rows leave cells out; "+
-				"write numbers in digits only, and give every row all %d cells", head+","+cells[i+1], t.width))
+	for _, later := range required {
+		if moved := strings.TrimSpace(cells[later+1]); later > column && !isNumber(moved) && !uuid.MatchString(moved) {
+			return ""
 		}
 	}
-	return nil
+	both := head + "," + strings.TrimSpace(cells[column+1])
+	if bytes.ContainsRune(t.raw, '"') && !strings.Contains(withoutSpace(string(t.raw)), withoutSpace(both)) {
+		return "" // a quote keeps them apart
+	}
+	return both
+}
+
+func (t *Table) errSplit(both string) error {
+	return t.At(fmt.Errorf("%.40q may be one number or two cells; if it is one, write only its digits; "+
+		"if two, put either in quotes, make the number's column the last, or save the file with semicolons", both))
 }

@@ -27,7 +27,8 @@ type Table struct {
 	columns  []int // where each name is in a line, or -1
 	width    int   // of the heading
 	csv      *csv.Reader
-	skipped  int // lines read before csv took over
+	skipped  int   // lines read before csv took over
+	start    int64 // their bytes
 	row      []string
 	doubts   // of a strict table
 }
@@ -40,20 +41,24 @@ func New(r io.Reader, names []string, comment func(string) error) (*Table, error
 	for i := range names {
 		t.columns = append(t.columns, i)
 	}
-	return t.open(r)
+	return t.open(transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(transform.Nop)))
 }
 
 // NewStrict is New for a table of which no cell may be missed. It needs a heading with the first so many names, and may have a
 // title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or may be misread.
 func NewStrict(text []byte, names []string, required int) (*Table, error) {
-	return (&Table{names: names, required: required, doubts: doubts{end: endOf(text)}}).open(bytes.NewReader(text))
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return nil, err
+	}
+	return (&Table{names: names, required: required, doubts: doubts{text: text}}).open(bytes.NewReader(text))
 }
 
 func (t *Table) strict() bool { return t.Comment == nil }
 
 func (t *Table) open(r io.Reader) (*Table, error) {
 	t.row = make([]string, len(t.names))
-	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(r, 1<<20), unicode.BOMOverride(transform.Nop)), 64<<10)
+	text := bufio.NewReaderSize(r, 64<<10)
 	for t.csv == nil {
 		line, err := text.ReadSlice('\n')
 		switch {
@@ -93,7 +98,7 @@ func (t *Table) begin(line string, rest io.Reader) error {
 		return nil
 	}
 	if err == nil {
-		t.skipped++
+		t.skipped, t.start = t.skipped+1, t.start+int64(len(line))
 	}
 	return err
 }
@@ -148,13 +153,16 @@ func (t *Table) remark(cells []string) error {
 // Next returns a row's cells in the order of names, or io.EOF. The slice is reused.
 func (t *Table) Next() ([]string, error) {
 	for {
+		from := t.csv.InputOffset()
 		cells, err := t.csv.Read()
 		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("line %d: %w", t.skipped+malformed.StartLine, malformed.Err)
 		} else if err != nil {
 			return nil, cmp.Or(t.cut, err)
 		}
-		t.cut = nil
+		if t.strict() {
+			t.cut, t.raw = nil, t.text[t.start+from:t.start+t.csv.InputOffset()]
+		}
 		if slices.ContainsFunc(cells, t.hidesRow) {
 			return nil, t.At(errors.New(`a " that is closed only on a later line would make rows into one cell; remove it`))
 		}

@@ -73,7 +73,6 @@ func TestATableThatMayBeMisreadIsRefused(t *testing.T) {
 		"key,from,to,amount,name\n1,0:1,1:2,9\n2,0:1,1:3,12,50 €\n":     `line 3: "12,50 €" may be one number`,
 		"key,from,to,amount,reference,name\n2,0:1,1:3,1,200\n":          `line 2: "1,200" may be one number`,
 		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 3: "1,000" may be one number`,
-		five + "1,0:1,1:2,950,\n2,0:1,1:3,1,200\n":                      "",
 		five + "1,0:1,1:2,950\n2,0:1,1:3,1,Wages\n3,0:1,1:3,1,203017\n": "",
 
 		five + "1,0:1\u00a0,1:2\u00a0,5,\"\n2,0:1\u00a0,1:3\u00a0,5,\"\n":                     `line 2: a "`,
@@ -82,6 +81,34 @@ func TestATableThatMayBeMisreadIsRefused(t *testing.T) {
 	} {
 		if _, err := payfile.ReadCSV([]byte(text), []string{"name", "unit"}, 0); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q gives %v, and not %q", text, err, want)
+		}
+	}
+}
+
+func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
+	const five = "Wages\nkey,from,to,amount,reference\n1,0:1,1:2,950,\n2,0:1,1:2,950,Rent\n\n3,0:1,1:3,"
+	for _, amount := range []string{
+		"1,200", "1, 200", "1,200 kr", "1,200kr.", "1,200\u00a0zł", "1,200 Swedish kronor", "1,200.50 US$", "1,200.-", "1,200/-", "1,200円",
+		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000",
+	} {
+		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
+		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
+			t.Errorf("%q gives %v", amount, err)
+		}
+	}
+	if _, err := payfile.ReadCSV([]byte("from,to,amount,key,reference\n0:1,1:2,1,200,7\n"), nil, 0); err == nil {
+		t.Error("the end of an amount was taken for a key")
+	}
+	for text, amount := range map[string]int64{
+		five + `"1",200`: 1, five + `1,"200"`: 1, five + "1,2001": 1, five + "250000,101": 250000, five + "950,01/2027": 950,
+		five + "950,12 Quay Street": 950, five + "950,12abcdef": 950,
+		"key;from;to;amount;reference\n1;0:1;1:2;1;200":     1,
+		"key,from,to,reference,amount\n1,0:1,1:2,1,200":     200,
+		"key,amount,from,to,reference\n1,200,0:1,1:2,5":     200,
+		"from,to,key,amount,reference\n0:1,1:2,1,200,Wages": 200,
+	} {
+		if f, err := payfile.ReadCSV([]byte(text+"\n"), nil, 0); err != nil || f.Rows[len(f.Rows)-1].Amount != amount {
+			t.Errorf("%q gives %+v, %v", text, f, err)
 		}
 	}
 }
