@@ -105,6 +105,12 @@ func TestExactlyTheAuthoritiesInTheFileAreTrusted(t *testing.T) {
 		all := map[rune]string{'a': issue(t, 1).chain, 'b': issue(t, 2).chain, 'c': issue(t, 3).chain}
 		a, b, c := all['a'], all['b'], all['c']
 		comment := "# " + strings.ReplaceAll(a, "\n", "\n# ") + "\n"
+		for _, text := range []string{comment + b, b + comment} {
+			text, _ = separate(text, nil)
+			if found, err := parseCertificates("authorities", text); len(found) != 1 || err != nil {
+				t.Errorf("%s gives %d authorities, and %v", text, len(found), err)
+			}
+		}
 		const deleted = "no file"
 		for name, change := range map[string]struct{ text, trusted string }{
 			"emptied":           {"", ""},

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mounted"
 )
 
 // ErrNoAuthority says that the fault is the server's, whatever the client has shown.
@@ -32,8 +34,8 @@ type Authorities struct {
 // WatchAuthorities trusts exactly those certificates that can be read in a file, until ctx ends. Whatever is wrong with the file,
 // none stays from an earlier one, since the change may have been meant to remove it.
 func WatchAuthorities(ctx context.Context, file string, log *slog.Logger) (*Authorities, error) {
-	a := new(Authorities)
-	taken, err := readText(file)
+	a, source := new(Authorities), mounted.File{Path: file}
+	taken, err := separate(source.Read())
 	if err != nil {
 		return nil, err
 	}
@@ -48,10 +50,10 @@ func WatchAuthorities(ctx context.Context, file string, log *slog.Logger) (*Auth
 		}
 	})
 	go repeat(ctx, func() {
-		text, err := readText(file)
+		text, err := separate(source.Read())
 		if text != taken {
 			time.Sleep(settling)
-			text, err = readText(file)
+			text, err = separate(source.Read())
 		}
 		if text != taken {
 			taken, fault, reminders = text, a.take(file, text), &rate.Sometimes{Interval: remindEvery}

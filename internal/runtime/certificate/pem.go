@@ -17,13 +17,17 @@ var (
 	blockStart = regexp.MustCompile(`(?m)^(-----B|-{1,5}\s*\z)`)
 )
 
-// readText undoes what joining files does: each may have had a byte-order mark, or no end to its last line.
 func readText(file string) (string, error) {
 	text, err := os.ReadFile(file)
+	return separate(string(text), err)
+}
+
+// separate undoes what joining files does: each may have had a byte-order mark, or no end to its last line.
+func separate(text string, err error) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return endMark.ReplaceAllString(strings.ReplaceAll(string(text), byteOrderMark, ""), "$0\n"), nil
+	return endMark.ReplaceAllString(strings.ReplaceAll(text, byteOrderMark, ""), "$0\n"), nil
 }
 
 // parseCertificates returns all that can be read in a file's text, and an error if any other cannot, or if there is none.

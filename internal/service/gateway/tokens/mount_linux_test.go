@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 )
 
@@ -51,3 +53,34 @@ func TestNoChangeOutsideAMountLeavesATokenWorking(t *testing.T) {
 		})
 	}
 }
+
+func TestARevocationReachesAMountWhoseLinkHasChanged(t *testing.T) {
+	if !testdisk.MayMount(t) {
+		return
+	}
+	t.Chdir(t.TempDir())
+	stolen, err := Add("first", "stolen", Pay)
+	must(t, errors.Join(err, os.Symlink("first", "link"), os.WriteFile("inside", nil, 0o600)))
+	if err := syscall.Mount("link", "inside", "", syscall.MS_BIND, ""); err != nil {
+		t.Skip(err)
+	}
+	defer syscall.Unmount("inside", 0)
+	set, err := Open("inside")
+	must(t, err)
+	text, err := os.ReadFile("first")
+	must(t, err)
+	visible := func() (status syscall.Stat_t, mounts string) {
+		table, err := os.ReadFile("/proc/self/mountinfo")
+		must(t, errors.Join(err, syscall.Stat("inside", &status)))
+		return status, string(table)
+	}
+	status, mounts := visible()
+	must(t, errors.Join(os.WriteFile("second", text, 0o600), os.Remove("link"), os.Symlink("second", "link"), Revoke("link", "stolen")))
+	if now, table := visible(); now != status || lastLine(table) != lastLine(mounts) {
+		t.Error("the change shows inside the mount, so a gateway could notice it")
+	}
+	_ = set.Reload() // an error would shut the token out too
+	expected.Require(t, !admits(set, "Bearer "+stolen), "the token still works")
+}
+
+func lastLine(text string) string { return text[strings.LastIndex(strings.TrimSpace(text), "\n"):] }

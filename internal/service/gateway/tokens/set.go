@@ -1,18 +1,13 @@
 package tokens
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"io"
-	"os"
-	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mounted"
 )
 
 // settling is how long an editor is given to finish saving, once a change has been seen.
@@ -23,10 +18,9 @@ const patience = 5 * time.Second
 
 // Set is the tokens of a file, as it was last read. One goroutine may call Reload while any number read.
 type Set struct {
-	path  string
-	mount mount         // on which the file was last read
-	late  chan *reading // if not nil, a read is under way
-	last  atomic.Pointer[reading]
+	file mounted.File
+	late chan *reading // if not nil, a read is under way
+	last atomic.Pointer[reading]
 }
 
 // reading is the file at one moment. After an error it has no grants.
@@ -38,7 +32,7 @@ type reading struct {
 
 // Open reads a token file, which must hold at least one grant.
 func Open(path string) (*Set, error) {
-	s := &Set{path: path}
+	s := &Set{file: mounted.File{Path: path}}
 	first := s.read()
 	if first.err != nil {
 		return nil, first.err
@@ -80,65 +74,23 @@ func (s *Set) readInTime() *reading {
 		case <-time.After(settling):
 		}
 	}
-	return &reading{err: fmt.Errorf("a read of %s hangs", s.path)}
+	return &reading{err: fmt.Errorf("a read of %s hangs", s.file.Path)}
 }
 
 func (s *Set) read() *reading {
-	file, err := os.OpenFile(s.path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // or a pipe with no writer would block it for ever
+	text, err := s.file.Read()
 	if err != nil {
 		return &reading{err: err}
 	}
-	defer file.Close()
-	text, err := io.ReadAll(file)
-	if err = cmp.Or(err, s.checkInPlace(file)); err != nil {
-		return &reading{err: err}
-	}
-	grants, err := Parse(string(text))
+	grants, err := Parse(text)
 	if err != nil {
-		return &reading{err: fmt.Errorf("%s: %w", s.path, err)}
+		return &reading{err: fmt.Errorf("%s: %w", s.file.Path, err)}
 	}
-	r := &reading{text: string(text), grants: make(map[[sha256.Size]byte]*Grant, len(grants))}
+	r := &reading{text: text, grants: make(map[[sha256.Size]byte]*Grant, len(grants))}
 	for i := range grants {
 		r.grants[grants[i].Hash] = &grants[i]
 	}
 	return r
-}
-
-// checkInPlace fails for a file that has been deleted or moved away outside a mount, which goes on showing it.
-func (s *Set) checkInPlace(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	now := cmp.Or(mountOf(file), s.mount)
-	if info.Sys().(*syscall.Stat_t).Nlink == 0 || now.id == s.mount.id && now.source != s.mount.source {
-		return fmt.Errorf("%s has been replaced outside its mount, where the gateway cannot see the new file; "+
-			"mount it again, as by restarting the container, and best mount its folder", s.path)
-	}
-	s.mount = now
-	return nil
-}
-
-// mount says which file or folder of its file system a mount shows.
-type mount struct{ id, source string }
-
-// mountOf returns zero on a system without /proc.
-func mountOf(file *os.File) mount {
-	self, err := procfs.Self()
-	if err != nil {
-		return mount{}
-	}
-	open, err := self.FDInfo(fmt.Sprint(file.Fd()))
-	if err != nil {
-		return mount{}
-	}
-	mounts, _ := self.MountInfo() // after an error there are none
-	for _, m := range mounts {
-		if strconv.Itoa(m.MountID) == open.MntID {
-			return mount{open.MntID, m.Root}
-		}
-	}
-	return mount{}
 }
 
 // Find returns the grant of the token in an Authorization header, or nil. If the file is unusable, it also says why.
