@@ -130,6 +130,17 @@ func TestAGatewayWithStandardClientsAndProxies(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a long list", func(t *testing.T) {
+		var read api.Balances
+		accounts := strings.Fields(strings.Repeat("0:00000001 ", 1024))
+		proxied := api.Caller{URL: startStockNginx(t, g), Token: g.Token}
+		if err := proxied.Get(t.Context(), "/v1/balances?accounts="+strings.Join(accounts, ","), &read); err != nil || len(read.Balances) != len(accounts) {
+			t.Errorf("%d balances, and %.300v", len(read.Balances), err)
+		}
+		if got, _ := (caller{g.URL, "wrong", direct.client}).read(t, "POST", "/v1/balances?accounts=0:1"); got.StatusCode != http.StatusUnauthorized {
+			t.Errorf("a wrong token gets %s", got.Status)
+		}
+	})
 	t.Run("stock nginx", func(t *testing.T) {
 		proxied := newCaller(startStockNginx(t, g), g)
 		lastID = proxied.wantNextEvent(t, n, lastID)

@@ -6,8 +6,12 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Cause.** The cursor did not say under which settings it had got where it was.
 
-**Fix.** It notes what `after` has passed over, and digests of its receiver's URL and secrets. Two receivers that share either still look like one, since a new URL must keep its cursor. A cursor of e0575b3 has neither note, and is taken as it is.
+**Fix.** It notes every stretch that `after` has passed over, digests of its receiver's URL and secrets, and its folder's inode. In a copied folder, the URL and a secret must both be the same.
 
-**Test.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared`.
+**What failed.** The first fix took `after = 0` for no setting, remembered only the last stretch, and took two receivers that share a secret for one.
 
-**Cost.** Changing the URL and every secret at once repeats the events.
+**What remains.** A snapshot of a volume keeps its inodes. With the same secret and another URL it is, byte for byte, a gateway whose receiver has moved, which must keep its cursor. A cursor of e0575b3 has no notes, and is taken as it is.
+
+**Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared` and `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`. Each was seen to fail with its part of the fix taken out.
+
+**Cost.** Changing the URL and every secret at once repeats the events. So does changing either while moving the folder. A file that has `after = 0` after a higher one now gets the events that were passed over.

@@ -84,6 +84,25 @@ func (o *output) print(value any, format string, args ...any) error {
 	return err
 }
 
+// printOnce is print for what a plain repeat of the command would not tell again. A broken pipe is then an error, and not fatal.
+func (o *output) printOnce(value any, text string) error {
+	signal.Ignore(syscall.SIGPIPE)
+	return o.print(value, "%s", text)
+}
+
+// printSubmitted reports entries, which have all taken effect unless there is a failure. Whoever sees the command fail may repeat it.
+// So a failure to print counts only if they can be told the flags with which a repeat pays nothing twice.
+func (o *output) printSubmitted(value any, text, retry string, failure error) error {
+	unprinted := o.printOnce(value, text)
+	if unprinted == nil {
+		return failure
+	}
+	if _, err := fmt.Fprintf(os.Stderr, "%s\nto have this printed, repeat the command with %s\n", escape.Terminal(text), retry); err != nil {
+		return failure
+	}
+	return errors.Join(unprinted, failure)
+}
+
 // announce is print for a server, which serves whether or not anyone reads it.
 func (o *output) announce(value any, format string, args ...any) error {
 	o.stdout = serverStdout

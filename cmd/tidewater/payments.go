@@ -166,7 +166,7 @@ func (f *submitFlags) submit(ctx context.Context, out *output, p ledger.Processo
 		return err
 	}
 	if len(answer.Results) != 1 {
-		return fmt.Errorf("the gateway gave %d results for one entry", len(answer.Results))
+		return fmt.Errorf("the gateway gave %d results for one entry; to find out, repeat the command with %s", len(answer.Results), f.retry())
 	}
 	return reportResult(out, answer.Results[0], f.retry())
 }
@@ -174,7 +174,7 @@ func (f *submitFlags) submit(ctx context.Context, out *output, p ledger.Processo
 // reportResult prints a result, and fails unless its entry took effect.
 func reportResult(out *output, r api.Result, retry string) error {
 	text, failure := describeResult(r, retry)
-	return cmp.Or(out.print(r, "%s", text), failure)
+	return out.printSubmitted(r, text, retry, failure)
 }
 
 func describeResult(r api.Result, retry string) (text string, failure error) {
@@ -276,7 +276,7 @@ func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
 				"to replace it, rotate again once the network has protocol 4, or have an amendment replace the processor's key"
 		}
 	}
-	return cmp.Or(out.print(result, "%s", text), failure)
+	return out.printSubmitted(result, text, c.retry(), failure)
 }
 
 type balanceCommand struct {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -32,7 +33,10 @@ func (c *tokenAddCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
-	return out.print(map[string]any{"name": c.Name, "scopes": c.Scopes, "token": token}, "%s", token)
+	if err := out.printOnce(map[string]any{"name": c.Name, "scopes": c.Scopes, "token": token}, token); err != nil {
+		return errors.Join(err, tokens.Revoke(c.TokenFile, c.Name)) // nobody has it, and a repeat needs its name
+	}
+	return nil
 }
 
 type tokenListCommand struct{ tokenFileFlag }

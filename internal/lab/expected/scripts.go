@@ -55,10 +55,7 @@ var Scripts = []Script{
 	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
 	{Bug: 118, Path: "promises/known-118-committee-keeps-its-members.py"},
 	{Bug: 112, Path: "promises/known-112-time-limit-outlasted.py"},
-	{Bug: 301, Path: "connectors/long-lists-fail-behind-nginx.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 	{Bug: 271, Path: "leads/restored-fleet-misses-a-survivor.py"},
-	{Bug: 405, Path: "tools/issue-hides-its-key-on-a-full-disk.py"},
-	{Bug: 241, Path: "connectors/after-lowered-to-0-skips-events.py"},
 	{Bug: 297, Path: "stress/others-holds-fill-a-gateway.py", Heavy: true},
 }

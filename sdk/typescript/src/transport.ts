@@ -59,6 +59,8 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 const LONGEST_WAIT_MS = 120_000; // that a gateway accepts
+const LONGEST_QUERY = 2000; // that any usual proxy passes
+const LIST_PATHS = ["/v1/balances", "/v1/receipts"]; // which take a longer one as a form
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
 export class Transport {
@@ -165,12 +167,18 @@ export class Transport {
       }
     }
     const send = this.options.fetch ?? fetch;
-    const method = body === undefined ? "GET" : "POST";
-    const response = await send(url, { method, headers: this.headers, body, signal, redirect: "manual" });
-    if (response.status !== 200) {
-      throw await failureOf(response);
+    if (url.search.length > LONGEST_QUERY && LIST_PATHS.includes(path)) {
+      const headers = new Headers(this.headers);
+      headers.set("Content-Type", "application/x-www-form-urlencoded");
+      const form = { method: "POST", headers, body: url.searchParams.toString(), signal, redirect: "manual" } as const;
+      const response = await send(new URL(this.urls[gateway] + path), form);
+      if (response.status !== 405) {
+        return successful(response);
+      }
+      await response.text(); // a gateway of e0575b3 takes a list only in its URL
     }
-    return response;
+    const method = body === undefined ? "GET" : "POST";
+    return successful(await send(url, { method, headers: this.headers, body, signal, redirect: "manual" }));
   }
 
   /**
@@ -237,6 +245,13 @@ export class Transport {
     this.current = (this.current + 1) % this.urls.length;
     this.silences.clear();
   }
+}
+
+async function successful(response: Response): Promise<Response> {
+  if (response.status !== 200) {
+    throw await failureOf(response);
+  }
+  return response;
 }
 
 async function failureOf(response: Response): Promise<Failure> {

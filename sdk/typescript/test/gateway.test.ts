@@ -390,3 +390,13 @@ test("leaving the loop, or aborting it, closes the stream", async (t) => {
   }
   assert.equal((await Promise.all(closed)).length, 2);
 });
+
+test("a long list travels as a form, and in the URL only to a gateway that takes no form", async (t) => {
+  const { requests, connect } = await serve(t, results(), problem(405, "wrong_method"), results());
+  const positions = Array.from({ length: 1024 }, (_, i) => 10_000 + i);
+  await connect().receiptsAt(positions);
+  assert.equal(requests[0]!.url.search, "");
+  assert.equal(new URLSearchParams(requests[0]!.body).get("positions"), positions.join());
+  await connect().receiptsAt(positions);
+  assert.equal(requests[2]!.url.searchParams.get("positions"), positions.join());
+});

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -262,8 +263,22 @@ func IsTooLarge(err error) bool {
 
 const jsonType = "application/json"
 
+// ListPaths take a list that may be longer than a proxy lets a URL be. So a POST may bring their query as a form.
+var ListPaths = []string{"/v1/balances", "/v1/receipts"}
+
+// longestQuery passes any usual proxy.
+const longestQuery = 2000
+
 func (c *Caller) open(ctx context.Context, method, url, path, mediaType string, body []byte) (*http.Response, error) {
-	return waitOut(path, func(path string) (*http.Response, error) { return c.ask(ctx, method, url, path, mediaType, body) })
+	return waitOut(path, func(path string) (*http.Response, error) {
+		if call, query, _ := strings.Cut(path, "?"); method == http.MethodGet && len(query) > longestQuery && slices.Contains(ListPaths, call) {
+			response, err := c.ask(ctx, http.MethodPost, url, call, "application/x-www-form-urlencoded", []byte(query))
+			if problem, refused := errors.AsType[*Problem](err); !refused || problem.Code != WrongMethod { // as from a gateway of e0575b3
+				return response, err
+			}
+		}
+		return c.ask(ctx, method, url, path, mediaType, body)
+	})
 }
 
 func (c *Caller) ask(ctx context.Context, method, url, path, mediaType string, body []byte) (*http.Response, error) {

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 )
 
 // listParameters may be repeated, as generated clients do with a list.
@@ -39,4 +42,21 @@ func normalizeQuery(r *http.Request) *api.Problem {
 		r.URL.RawQuery = query.Encode()
 	}
 	return nil
+}
+
+// asRead serves a POST to one of api.ListPaths as the GET that it stands for.
+func (s *Server) asRead(route http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s.Gate.Using(admission.Reads, w, r, func() {
+			form, err := io.ReadAll(io.LimitReader(r.Body, maxHead+1))
+			if err != nil || len(form) > maxHead {
+				call.Refuse(w, api.Problemf(api.InvalidParameter, "the body must be a whole query, of at most %d bytes", maxHead))
+				return
+			}
+			r.URL.RawQuery = strings.TrimPrefix(r.URL.RawQuery+"&"+strings.TrimSpace(string(form)), "&") // in place, for the access log
+			read := r.WithContext(r.Context())
+			read.Method = http.MethodGet
+			route(w, read)
+		})
+	}
 }

@@ -129,6 +129,9 @@ func (s *Server) handler() http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	}
+	for _, path := range api.ListPaths {
+		mux.HandleFunc("POST "+path, s.asRead(route))
+	}
 	admit := func(w http.ResponseWriter, r *http.Request) {
 		if !s.running.TryRLock() {
 			call.Refuse(w, call.ProblemOf(client.ErrClosed))

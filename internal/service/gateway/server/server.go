@@ -21,7 +21,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 )
 
-const stopTimeout = 2 * time.Second
+const (
+	stopTimeout = 2 * time.Second
+	maxHead     = 64 << 10
+)
 
 // Server passes each call to the service that answers it.
 type Server struct {
@@ -46,7 +49,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
 	server := &http.Server{
 		Handler: s.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: call.ReadTimeout, WriteTimeout: call.WriteTimeout,
-		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHead,
 		ErrorLog: slog.NewLogLogger(s.View.Logger.Handler(), slog.LevelWarn),
 		ConnState: func(c net.Conn, state http.ConnState) {
 			c.(*headConn).note(state)

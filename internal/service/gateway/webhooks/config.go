@@ -34,7 +34,7 @@ type Webhook struct {
 	Name    string   `toml:"name"`
 	URL     string   `toml:"url"`
 	Secrets []string `toml:"secrets"`
-	After   int64    `toml:"after"`
+	After   *int64   `toml:"after"` // a 0 that is written may correct a higher one
 	Batch   int      `toml:"batch"`
 
 	CA         string `toml:"ca"`
@@ -97,7 +97,7 @@ func (w *Webhook) check() error {
 		return errors.New("url needs a scheme and a host, such as https://books.example/ledger")
 	case to.Scheme == "http" && !dial.IsLoopback(to.Hostname()) && !w.AllowHTTP:
 		return errors.New("payments would cross the network in the clear; use https://, or set allow_http if that way is private")
-	case w.After < 0:
+	case w.After != nil && *w.After < 0:
 		return errors.New("after is a position, from 0")
 	case w.Batch < 1 || w.Batch > maxBatch:
 		return fmt.Errorf("batch is from 1 to %d", maxBatch)

@@ -57,6 +57,7 @@ func (s *sender) save() {
 	s.saved = time.Now()
 	err := os.MkdirAll(s.Dir, 0o700)
 	if err == nil {
+		s.origin.Folder = s.present().Folder // which may be new
 		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending), s.origin}, 0o600)
 	}
 	if err != nil {
