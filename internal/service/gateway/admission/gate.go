@@ -136,9 +136,10 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 	ctx = context.WithValue(ctx, authorizerKey{}, authorizer(func(scope tokens.Scope) *api.Problem { return g.Authorize(asked, scope) }))
 	ctx = context.WithValue(ctx, pagesKey{}, &pages{of: v.Share})
 	defer DropPage(ctx)
-	ctx = call.Begin(v.charge(ctx, r.Method == http.MethodPost))
+	submits := r.Method == http.MethodPost && !slices.Contains(api.ListPaths, r.URL.Path)
+	ctx = call.Begin(v.charge(ctx, submits))
 	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
-	if r.Method == http.MethodPost {
+	if submits {
 		next(w, r)
 	} else {
 		g.Using(Reads, w, r, func() { next(w, r) })

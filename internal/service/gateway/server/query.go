@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 )
@@ -45,18 +44,16 @@ func normalizeQuery(r *http.Request) *api.Problem {
 }
 
 // asRead serves a POST to one of api.ListPaths as the GET that it stands for.
-func (s *Server) asRead(route http.HandlerFunc) http.HandlerFunc {
+func asRead(route http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		s.Gate.Using(admission.Reads, w, r, func() {
-			form, err := io.ReadAll(io.LimitReader(r.Body, maxHead+1))
-			if err != nil || len(form) > maxHead {
-				call.Refuse(w, api.Problemf(api.InvalidParameter, "the body must be a whole query, of at most %d bytes", maxHead))
-				return
-			}
-			r.URL.RawQuery = strings.TrimPrefix(r.URL.RawQuery+"&"+strings.TrimSpace(string(form)), "&") // in place, for the access log
-			read := r.WithContext(r.Context())
-			read.Method = http.MethodGet
-			route(w, read)
-		})
+		form, err := io.ReadAll(io.LimitReader(r.Body, maxHead+1))
+		if err != nil || len(form) > maxHead {
+			call.Refuse(w, api.Problemf(api.InvalidParameter, "the body must be a whole query, of at most %d bytes", maxHead))
+			return
+		}
+		r.URL.RawQuery = strings.TrimPrefix(r.URL.RawQuery+"&"+strings.TrimSpace(string(form)), "&") // in place, for the access log
+		read := r.WithContext(r.Context())
+		read.Method = http.MethodGet
+		route(w, read)
 	}
 }

@@ -130,7 +130,7 @@ func (s *Server) handler() http.Handler {
 		mux.ServeHTTP(w, r)
 	}
 	for _, path := range api.ListPaths {
-		mux.HandleFunc("POST "+path, s.asRead(route))
+		mux.HandleFunc("POST "+path, asRead(route))
 	}
 	admit := func(w http.ResponseWriter, r *http.Request) {
 		if !s.running.TryRLock() {
