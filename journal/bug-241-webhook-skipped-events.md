@@ -10,7 +10,7 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **What failed.** The first fix took `after = 0` for no setting, remembered only the last stretch, and took two receivers that share a secret for one.
 
-**What remains.** A snapshot of a volume keeps its inodes. With the same secret and another URL it is, byte for byte, a gateway whose receiver has moved, which must keep its cursor. A cursor of e0575b3 has no notes, and is taken as it is.
+**What remains.** A snapshot of a volume keeps its inodes. With the same secret and another URL it is, byte for byte, a gateway whose receiver has moved, which must keep its cursor. A cursor of e0575b3 has no notes. It goes back to `after` if it has never sent an event, and is otherwise taken as it is.
 
 **Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared` and `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`. Each was seen to fail with its part of the fix taken out.
 

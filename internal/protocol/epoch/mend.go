@@ -70,7 +70,9 @@ func (r *row) replace(out, in ledger.ValidatorID) int64 {
 
 // wants reports whether the committee needs a change that replacing a member would help with.
 func (r *row) wants(out, in ledger.ValidatorID) bool {
-	room := func(id ledger.ValidatorID) int { return r.regionShare[r.traits[id].region] - r.regions[r.traits[id].region] }
+	room := func(id ledger.ValidatorID) int {
+		return r.regionShare[r.traits[id].region] - r.regions[r.traits[id].region]
+	}
 	return r.missing > ledger.Faults(len(r.members)) && r.dead(out) > r.dead(in) ||
 		r.unmoved > 0 && r.sat[out] && !r.sat[in] ||
 		r.crowding > 0 && room(out) < 0 && room(in) > 0

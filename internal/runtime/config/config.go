@@ -99,8 +99,12 @@ func (s *Setup) checkPaths() error {
 			return fmt.Errorf("%s is inside data_dir, where a lost disk would take it", file)
 		}
 	}
-	if noted, err := os.Stat(s.RosterFile); err == nil {
-		for _, file := range []string{s.Key, s.Genesis} {
+	return s.checkRosterSpares(s.Key, s.Genesis)
+}
+
+func (n *Node) checkRosterSpares(files ...string) error {
+	if noted, err := os.Stat(n.RosterFile); err == nil {
+		for _, file := range files {
 			if other, err := os.Stat(file); err == nil && os.SameFile(noted, other) {
 				return fmt.Errorf("roster_file would overwrite %s", file)
 			}

@@ -110,7 +110,7 @@ func TestRefusals(t *testing.T) {
 	}
 	setup, err := resolve(path)
 	must(t, err)
-	for _, file := range []string{setup.Key, setup.Genesis} {
+	for _, file := range []string{setup.Key, setup.Genesis, path} {
 		_, err := resolve(path, "roster_file="+file)
 		wantError(t, err, "would overwrite")
 	}

@@ -97,7 +97,7 @@ func Load(path string, overrides ...string) (Node, error) {
 			return n, err
 		}
 	}
-	return n, nil
+	return n, n.checkRosterSpares(path)
 }
 
 func (n *Node) setAll(prefix string, table map[string]any) (err error) {

@@ -13,11 +13,12 @@ import (
 // ErrKey is the refusal to write over a key, which nothing could make again.
 var ErrKey = errors.New("holds a secret key, and is left as it is")
 
-// keyText matches one of Tidewater's key files, even if an editor has spoilt it, or a private key in PEM. It is tied to the file's
-// start, so that no text which a user has put into an export can pass for a key.
-var keyText = regexp.MustCompile(`(?s)^[\s\x{feff}]*(` +
-	`\{.*("seed"\s*:\s*"[[:xdigit:]]{64}|"pkcs11"\s*:\s*"pkcs11:)|` +
-	`((-----BEGIN |Bag Attributes).*)?-----BEGIN [A-Z ]*PRIVATE KEY-----)`)
+// keyText matches one of Tidewater's key files, even if an editor has spoilt it, or a private key in PEM. Nothing that a user has
+// put into an export may pass for a key. So after other text, it takes more of a key than a reference has room for, and a binary file has none.
+var keyText = regexp.MustCompile(`(?s)^[\s\x{feff}]*((-----BEGIN |Bag Attributes).*)?` + pemStart + `|^[^\x00]*(` +
+	`"seed"\s*:\s*"[[:xdigit:]]{64}|"pkcs11"\s*:\s*"pkcs11:|` + pemStart + `\s*\n\s*(Proc-Type:.*DEK-Info:.*)?[\w+/]{60})`)
+
+const pemStart = `-----BEGIN [A-Z ]*PRIVATE KEY-----`
 
 // keyWithin is how much of a file is searched.
 const keyWithin = 32 << 10

@@ -73,6 +73,9 @@ func openUncut(path string, keep extent) (*output, error) {
 	if path == "" {
 		return nil, nil
 	}
+	if err := durable.SpareKey(path); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, err
+	}
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err

@@ -130,7 +130,7 @@ func (rows transfers) send(ctx context.Context, c *api.Caller, wait time.Duratio
 		return errors.New("the gateway gave results for other keys than it was sent")
 	}
 	for i := range rows {
-		if r, result := &rows[i], &answer.Results[i]; !r.Final() {
+		if r, result := &rows[i], &answer.Results[i]; !r.Final() || r.Status == api.Forgotten && result.Status == api.Committed {
 			r.Status, r.Position, r.Outcome = result.Status, result.Position, result.Outcome
 		}
 	}

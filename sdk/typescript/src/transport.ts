@@ -32,6 +32,9 @@ export interface Request {
 
 /** An attempt that failed. */
 export class Failure extends Error {
+  /** The place of the gateway at which it failed. */
+  gateway?: number;
+
   constructor(
     override readonly cause: unknown,
     /** Whether the same request may succeed later. */
@@ -46,12 +49,22 @@ export class Failure extends Error {
     return this.cause instanceof Refusal && this.cause.code !== "internal";
   }
 
-  /** Whether the gateway may hold a copy of the request. None listens where a connection is refused. */
+  /** Whether the gateway may hold a copy of the request. */
   get mayHaveArrived(): boolean {
-    const reason = (this.cause as { cause?: { code?: string } } | undefined)?.cause;
-    return !this.submittedNothing && reason?.code !== "ECONNREFUSED";
+    return !this.submittedNothing && !this.nobodyListens;
+  }
+
+  get nobodyListens(): boolean {
+    return (this.cause as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
+  }
+
+  /** Whether it is a refusal that a gateway with another horizon, or none, need not give. */
+  get restsOnHorizon(): boolean {
+    return this.cause instanceof Refusal && ["undated_key", "future_key", "beyond_horizon"].includes(this.cause.code);
   }
 }
+
+type Reader<T> = (body: string, gateway: number) => T;
 
 type Silence = "read" | "submission" | "any";
 
@@ -101,19 +114,37 @@ export class Transport {
     return [...this.urls.keys()];
   }
 
-  /** Makes one attempt, and gives the body of a 200 to `read`. Whatever goes wrong, it throws a Failure. */
-  async exchange<T>(
-    request: Request,
-    signal: AbortSignal,
-    read: (body: string) => T,
-    gateway = this.current,
-  ): Promise<T> {
+  /**
+   * Makes one attempt, and gives the body of a 200 to `read`. Whatever goes wrong, it throws a Failure.
+   * What a gateway refuses for its horizon is offered to the others.
+   */
+  async exchange<T>(request: Request, signal: AbortSignal, read: Reader<T>, first = this.current): Promise<T> {
+    let refusal: Failure | undefined;
+    for (const gateway of this.inTurn(first)) {
+      try {
+        const answer = await this.exchangeWith(gateway, request, signal, read);
+        if (refusal) {
+          this.moveTo(gateway);
+        }
+        return answer;
+      } catch (error) {
+        refusal = passOver(error as Failure, refusal);
+      }
+    }
+    throw refusal;
+  }
+
+  private inTurn(first: number): number[] {
+    return this.gateways.map((i) => (first + i) % this.urls.length);
+  }
+
+  private async exchangeWith<T>(gateway: number, request: Request, signal: AbortSignal, read: Reader<T>): Promise<T> {
     const attempt = new Watchdog(signal);
     const began = performance.now();
     attempt.arm(this.attemptMs);
     try {
       const response = await this.open(gateway, request, attempt.signal);
-      return read(await response.text());
+      return read(await response.text(), gateway);
     } catch (error) {
       throw this.blame(gateway, error, signal);
     } finally {
@@ -126,8 +157,19 @@ export class Transport {
 
   /** Makes one attempt at a stream that never ends. It throws a Failure when the stream breaks or falls silent. */
   async *stream(request: Request, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array, never> {
+    let refusal: Failure | undefined;
+    for (const gateway of this.inTurn(this.current)) {
+      try {
+        yield* this.streamFrom(gateway, request, signal);
+      } catch (error) {
+        refusal = passOver(error as Failure, refusal);
+      }
+    }
+    throw refusal;
+  }
+
+  private async *streamFrom(gateway: number, request: Request, signal: AbortSignal | undefined) {
     const attempt = new Watchdog(signal);
-    const gateway = this.current;
     const silenceMs = this.options.silenceMs ?? 45_000;
     attempt.arm(silenceMs);
     try {
@@ -242,9 +284,21 @@ export class Transport {
   }
 
   private moveOn(): void {
-    this.current = (this.current + 1) % this.urls.length;
+    this.moveTo((this.current + 1) % this.urls.length);
+  }
+
+  private moveTo(gateway: number): void {
+    this.current = gateway;
     this.silences.clear();
   }
+}
+
+/** Returns the refusal that stands unless the next gateway does better. Any other failure ends the attempt. */
+function passOver(failure: Failure, refusal: Failure | undefined): Failure {
+  if (!failure.restsOnHorizon && !(refusal && failure.nobodyListens)) {
+    throw failure;
+  }
+  return refusal ?? failure;
 }
 
 async function successful(response: Response): Promise<Response> {

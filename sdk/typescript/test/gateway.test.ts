@@ -76,11 +76,11 @@ test("a key is forgotten only if no gateway may hold a copy from the call", asyn
   };
   assert.deepEqual(await pay(60_000, behind, results(committed("1", 7))), committed("1", 7));
   assert.deepEqual(await pay(60_000, hangUp, results(forgotten)), forgotten);
-  assert.deepEqual(await pay(60_000, problem(503, "learning")), forgotten);
+  assert.deepEqual(await pay(60_000, problem(503, "learning"), results(committed("1", 7))), committed("1", 7));
   await assert.rejects(pay(500, hangUp), { name: "InDoubt", results: [pending("1")] });
 });
 
-test("1,024 balances fit a stock nginx's request line", { todo: "the whole list is in the URL" }, async (t) => {
+test("1,024 balances fit a stock nginx's request line", async (t) => {
   const { requests, connect } = await serve(t, json({}));
   await connect().balances(Array.from({ length: 1024 }, (_, i) => `0:${i}`));
   assert.ok(requests.every(({ url }) => url.search.length < 8000));
@@ -399,4 +399,51 @@ test("a long list travels as a form, and in the URL only to a gateway that takes
   assert.equal(new URLSearchParams(requests[0]!.body).get("positions"), positions.join());
   await connect().receiptsAt(positions);
   assert.equal(requests[2]!.url.searchParams.get("positions"), positions.join());
+});
+
+test("a forgotten key is asked of a standby, which may hold an earlier call's copy", async (t) => {
+  const [first, standby] = [
+    await serve(t, results({ key: "1", status: "forgotten" })),
+    await serve(t, results(pending("1")), results(committed("1", 7))),
+  ];
+  assert.deepEqual(await first.connect({ url: [first.url, standby.url] }).pay(transfer("1")), committed("1", 7));
+});
+
+/** A fetch for which nothing listens at a URL while `stopped` says so. */
+function without(url: string, stopped = () => true): typeof fetch {
+  const refused = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
+  return (to, options) =>
+    String(to).startsWith(`${url}/`) && stopped() ? Promise.reject(refused) : fetch(to, options);
+}
+
+test("a standby that does not run holds no copy, until the call sends it one", async (t) => {
+  const forgotten = { key: "1", status: "forgotten" };
+  const [open, done] = [
+    json({ results: [forgotten, pending("2")], behind: true }),
+    results(forgotten, committed("2", 8)),
+  ];
+  const [first, standby] = [await serve(t, open, open, done), await serve(t, hangUp)];
+  const pay = (timeoutMs: number, stopped?: () => boolean) =>
+    first
+      .connect({ url: [first.url, standby.url], fetch: without(standby.url, stopped), timeoutMs })
+      .transfer([transfer("1"), transfer("2")]);
+  await assert.rejects(
+    pay(3000, () => first.requests.length < 2),
+    { name: "InDoubt" },
+  );
+  assert.deepEqual(await pay(60_000), [forgotten, committed("2", 8)]);
+});
+
+test("what one gateway refuses for its horizon is asked of the others", async (t) => {
+  const [narrow, wide] = [await serve(t, problem(400, "undated_key")), await serve(t, results(committed("1", 7)))];
+  const url = [narrow.url, wide.url];
+  assert.deepEqual(await narrow.connect({ url }).pay(transfer("1")), committed("1", 7));
+  await assert.rejects(narrow.connect({ url, fetch: without(wide.url) }).pay(transfer("1")), refusal("undated_key"));
+  const [short, long] = [
+    await serve(t, problem(410, "beyond_horizon")),
+    await serve(t, (response) => response.end('data: {"position": 1}\n\n')),
+  ];
+  const events = short.connect({ url: [short.url, long.url] }).events(0);
+  assert.deepEqual((await events.next()).value, { position: 1 });
+  await events.return(undefined);
 });

@@ -202,6 +202,21 @@ test(
   },
 );
 
+for (const [encoding, bytes, status] of [
+  ["SQL_ASCII", "\\xe9", "refused"],
+  ["WIN1252", "\\x81", "refused"],
+  ["EUC_JP", "\\xad\\xf0", "committed"],
+]) {
+  test(`an odd reference in ${encoding} holds up no row`, { skip: !postgres }, async (t) => {
+    const { sql, relay, insert, awaitRows } = await database(t, encoding);
+    await sql(`insert into outbox (payer, payee, amount, reference) values ('0:1', '1:9', 7, E'caf${bytes}')`);
+    await insert(1);
+    relay(await mock(t, (transfers) => all(transfers, () => posted(1))));
+    await awaitRows(2, "status is not null");
+    assert.equal(await sql("select status from outbox order by id"), `${status}\ncommitted`);
+  });
+}
+
 for (const encoding of ["LATIN1", "SQL_ASCII", "UTF8"]) {
   test(`an inbox in ${encoding} stores any payer's text`, { skip: !postgres }, async (t) => {
     const { serve, env, sql } = await database(t, encoding);

@@ -1,13 +1,16 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
@@ -162,10 +165,12 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 		arrived        bool
 		want           Status
 	}{
-		"never sent before":             {[]any{forgotten}, nil, false, Forgotten},
+		"never sent before":             {[]any{forgotten}, nil, false, Pending},
+		"an earlier call's copy waits":  {[]any{forgotten}, []any{behind}, false, Pending},
+		"only the first has a horizon":  {[]any{UndatedKey}, []any{committed}, false, Committed},
 		"pending at the first":          {[]any{behind}, []any{forgotten}, false, Pending},
 		"an answer was lost":            {nil, []any{forgotten}, false, Pending},
-		"refused by the first":          {[]any{Learning}, []any{forgotten}, false, Forgotten},
+		"refused by the first":          {[]any{Learning}, []any{forgotten}, false, Pending},
 		"sent before, and one silent":   {[]any{forgotten}, nil, true, Pending},
 		"sent before, and one refuses":  {[]any{forgotten}, []any{Overloaded}, true, Pending},
 		"sent before, and logged":       {[]any{forgotten}, []any{committed}, true, Committed},
@@ -176,6 +181,29 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 		if err := caller.Submit(t.Context(), "/", nil, &answer, c.arrived); err != nil || answer.Results[0].Status != c.want {
 			t.Errorf("%s: got %+v (%v), want %s", name, answer, err, c.want)
 		}
+	}
+}
+
+func TestAGatewayThatDoesNotRunHoldsNoCopyUntilTheRequestIsSentAgain(t *testing.T) {
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == "stopped:80" {
+			return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	submit := func(reply any) (answer Results, err error) {
+		caller := Caller{URL: serve(t, reply), Standbys: []string{"http://stopped"}, HTTP: &http.Client{Transport: transport}}
+		err = caller.Submit(t.Context(), "/", nil, &answer, false)
+		return answer, err
+	}
+	for other, want := range map[Status]Status{Committed: Forgotten, Pending: Pending} {
+		answer, err := submit(fmt.Sprintf(`{"results": [{"key": "1", "status": "forgotten"}, {"key": "2", "status": %q}]}`, other))
+		if err != nil || answer.Results[0].Status != want {
+			t.Errorf("beside one that is %s: got %+v (%v), want %s", other, answer, err, want)
+		}
+	}
+	if _, err := submit(UndatedKey); !isHorizons(err) {
+		t.Errorf("an undated key gets %v", err)
 	}
 }
 

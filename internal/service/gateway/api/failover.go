@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"syscall"
 
 	"github.com/go-json-experiment/json"
 )
@@ -24,7 +25,13 @@ func (c *Caller) Gateway() string { return c.urls()[c.current.Load()] }
 // isGatewaysFault reports whether another gateway might do better. One that is only busy is kept, since a standby would depose it.
 func isGatewaysFault(err error) bool {
 	var problem *Problem
-	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind)
+	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind || isHorizons(err))
+}
+
+// isHorizons reports whether a refusal rests on the gateway's horizon, which another need not have.
+func isHorizons(err error) bool {
+	problem, refused := errors.AsType[*Problem](err)
+	return refused && slices.Contains([]Code{UndatedKey, FutureKey, BeyondHorizon}, problem.Code)
 }
 
 // SubmittedNothing reports whether a gateway has said so.
@@ -41,7 +48,7 @@ func mayHaveArrived(err error) bool {
 
 // inTurn tries the gateways until one gives an answer that another would not better. The next call begins with that one.
 func (c *Caller) inTurn(ctx context.Context, method string, try func(url string) error) error {
-	var err, doubt error
+	var err, doubt, horizon error
 	urls, first := c.urls(), c.current.Load()
 	for i := range int64(len(urls)) {
 		turn := (first + i) % int64(len(urls))
@@ -51,7 +58,11 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 		if !isGatewaysFault(err) || ctx.Err() != nil {
 			break
 		}
-		if method != http.MethodGet && !SubmittedNothing(err) {
+		if isHorizons(err) {
+			horizon = err
+		} else if horizon != nil && doubt == nil && errors.Is(err, syscall.ECONNREFUSED) {
+			err = horizon
+		} else if method != http.MethodGet && !SubmittedNothing(err) {
 			doubt = err
 		}
 	}
@@ -63,53 +74,66 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 }
 
 // Submit posts entries. A gateway that has forgotten a key speaks only for itself, and another may yet log a copy that it holds.
-// So once a copy may have arrived anywhere, such a key stays pending until every gateway has forgotten it.
-// Set arrived if that holds of an earlier call.
+// That may be of any earlier call, by any program. So such a key stays pending until every gateway has forgotten it, or does not run.
+// Set arrived if a copy was sent just now: a gateway may have passed that on before it ended.
 func (c *Caller) Submit(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
 	}
 	var said [][]Result // by each gateway that has answered
+	absent := 0
 	err = c.inTurn(ctx, http.MethodPost, func(url string) error {
 		var latest Results
 		if err := c.fetch(ctx, http.MethodPost, url, path, body, &latest); err != nil {
-			arrived = arrived || mayHaveArrived(err)
+			if arrived = arrived || mayHaveArrived(err); errors.Is(err, syscall.ECONNREFUSED) {
+				absent++
+			}
 			return err
 		}
 		if len(said) > 0 && len(said[0]) != len(latest.Results) {
 			return errors.New("two gateways gave different numbers of results")
 		}
 		said, *answer = append(said, latest.Results), latest
-		open := latest.Behind
-		if arrived || len(said) > 1 {
-			answer.Results = slices.Clone(latest.Results)
-			for i, r := range latest.Results {
-				if r.Status == Forgotten {
-					answer.Results[i] = c.inPlaceOfForgotten(said, i, latest.Shared != nil)
-					open = open || answer.Results[i].Status == Pending
-				}
+		doubted := false
+		answer.Results = slices.Clone(latest.Results)
+		for i, r := range latest.Results {
+			if r.Status == Forgotten {
+				answer.Results[i] = inPlaceOfForgotten(said, i, latest.Shared != nil)
+				doubted = doubted || answer.Results[i].Status == Forgotten || answer.Results[i].Status == Pending
 			}
 		}
-		if open {
+		if latest.Behind || doubted {
 			return errBehind
 		}
 		return nil
 	})
-	if len(said) > 0 { // at worst pending results, which no other gateway bettered
-		return nil
+	if len(said) == 0 {
+		return err
 	}
-	return err
+	if arrived {
+		absent = 0
+	}
+	// While any entry is pending, the whole request will be sent again, and perhaps to a gateway that does not run now.
+	open := slices.ContainsFunc(answer.Results, func(r Result) bool { return r.Status == Pending })
+	if silent := len(c.urls()) - len(said); silent > absent || silent > 0 && open {
+		for i := range answer.Results {
+			if answer.Results[i].Status == Forgotten {
+				answer.Results[i].Status = Pending
+			}
+		}
+	}
+	return nil // at worst pending results, which no other gateway bettered
 }
 
-// inPlaceOfForgotten returns what is known of an entry whose key the last gateway has forgotten. Shared receipts must all be of one answer.
-func (c *Caller) inPlaceOfForgotten(said [][]Result, i int, shared bool) Result {
+// inPlaceOfForgotten returns what others have said of an entry whose key the last gateway has forgotten. Shared receipts must all be of one answer.
+func inPlaceOfForgotten(said [][]Result, i int, shared bool) Result {
 	r := said[len(said)-1][i]
 	for _, results := range said {
 		switch status := results[i].Status; {
 		case status == Conflict, status == Committed && !shared:
 			return results[i]
-		case status != Forgotten, len(said) <= len(c.Standbys):
+		case status != Forgotten:
 			r.Status = Pending
 		}
 	}

@@ -2,6 +2,7 @@
 package rotation
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -319,16 +320,26 @@ func (r *KeyFile) finish(ctx context.Context, done *rotation) error {
 	return err
 }
 
+// copyTo copies the key file, and returns the copy's name. An earlier try may have left its draft, which nothing may write over.
+func (r *KeyFile) copyTo(name string) (string, error) {
+	text, err := os.ReadFile(r.file)
+	if err != nil {
+		return name, err
+	}
+	draft, err := os.ReadFile(name + ".new")
+	if gone := errors.Is(err, os.ErrNotExist) || err == nil && bytes.HasPrefix(text, draft) && os.Remove(name+".new") == nil; !gone {
+		name += "-" + rand.Text()
+	}
+	return name, durable.WriteFile(name, text, 0o600)
+}
+
 // install renames a file to the key file. Someone may have put another key there, so what it held is kept unless that
 // turns out to be the key that was replaced, and is of no more use.
 func (r *KeyFile) install(key ledger.Key, source string) error {
 	kept := freeName(r.path(displacedSuffix, key))
 	err := os.Link(r.file, kept) // unlike a copy, a link also gets what is written to the file from now on
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		var text []byte
-		if text, err = os.ReadFile(r.file); err == nil {
-			err = durable.WriteFile(kept, text, 0o600)
-		}
+		kept, err = r.copyTo(kept)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err

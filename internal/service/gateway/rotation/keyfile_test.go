@@ -52,3 +52,14 @@ func TestAReplacedKeyIsDeletedOnlyIfTheNextReadsItsMemos(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsCopiedDespiteTheDraftOfAnEarlierTry(t *testing.T) {
+	r := openNew(t)
+	for name, left := range map[string]*config.LongTermKey{r.file + ".same": r.first, r.file + ".other": newKey()} {
+		must(t, left.Write(name+".new"))
+		copied, err := r.copyTo(name)
+		if kept := holds(name+".new", left.Public()); err != nil || !holds(copied, r.first.Public()) || kept == (left == r.first) {
+			t.Errorf("%s: %v; the draft is kept: %t", name, err, kept)
+		}
+	}
+}

@@ -60,6 +60,9 @@ func (s *sender) resume(file cursorFile) {
 		s.log.Warn("a webhook's cursor may be of another receiver, so its events are sent again", "file", s.cursorPath())
 		return
 	}
+	if file.Receiver == nil && file.Sending == 0 && s.After != nil {
+		file.skip = skip{0, file.After} // e0575b3 took no notes, but its cursor shows that nothing was ever sent
+	}
 	s.at = file.cursor
 	for _, passed := range append(file.Earlier, file.skip) {
 		// An after that is lowered was a mistake. One that is taken out once events have followed it has done its work.

@@ -46,3 +46,13 @@ func TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestACursorWithoutNotesIsLoweredIfItHasSentNothing(t *testing.T) {
+	for at, want := range map[cursor]uint64{{After: 5000}: 1, {After: 5000, Sending: 4000}: 5000} {
+		s := sender{Webhook: Webhook{URL: "https://a", After: new(int64(1))}}
+		s.resume(cursorFile{cursor: at})
+		if s.applySettings(); s.at.After != want {
+			t.Errorf("%+v begins after %d", at, s.at.After)
+		}
+	}
+}

@@ -19,7 +19,7 @@ async function submit(gateway, all) {
   const [requests, answered] = [[all], []];
   const send = async (rows) => {
     try {
-      const results = await gateway.transfer(rows);
+      const results = await gateway.transfer(rows.map(({ digest, ...transfer }) => transfer));
       results.forEach(({ status, outcome, position }, i) => {
         answered.push({ ...rows[i], status, outcome, position, local: status === "forgotten" });
       });
@@ -68,16 +68,31 @@ async function askEach(rows) {
 /**
  * A result is written only on the very payment that was sent. Meanwhile its row may have been mended, or answered by
  * another relay, and a database that has failed over may have given its id to another. Only the log's word replaces a result.
+ * References are compared by digest, since some encodings do not get their own bytes back from UTF-8.
  */
 function record(results) {
   return db.query(
     `update outbox o set status = r.status, outcome = r.outcome, position = r.position, problem = r.problem
-     from json_to_recordset($1) r (key uuid, "from" text, "to" text, amount bigint, reference text,
+     from json_to_recordset($1) r (key uuid, "from" text, "to" text, amount bigint, digest text,
                                    status text, outcome text, position bigint, problem text)
-     where o.key = r.key and (o.payer, o.payee, o.amount, o.reference) is not distinct from (r."from", r."to", r.amount, r.reference)
+     where o.key = r.key and (o.payer, o.payee, o.amount, md5(o.reference)) is not distinct from (r."from", r."to", r.amount, r.digest)
        and (o.status is null or o.status <> 'committed' and r.status = 'committed')`,
     [JSON.stringify(results)],
   );
+}
+
+/** Outside UTF-8, a database may hold text that it cannot send. One such row fails the whole query, so no relay has sent it. */
+function refuseUnreadable() {
+  return db.query(`do $$ declare r record; begin
+    for r in select id, reference from outbox where status is null and reference ~ '[^ -~]' loop
+      begin
+        perform convert_to(r.reference, 'UTF8');
+      exception when character_not_in_repertoire or untranslatable_character then
+        update outbox set status = 'refused', problem = 'the reference has bytes that are no text'
+        where id = r.id and reference = r.reference and status is null;
+      end;
+    end loop;
+  end $$`);
 }
 
 async function relay(inDoubt, ask, idleMs) {
@@ -85,13 +100,16 @@ async function relay(inDoubt, ask, idleMs) {
     let [rows, results] = [[], []];
     try {
       ({ rows } = await db.query(
-        `select key, payer as "from", payee as "to", amount, reference from outbox
+        `select key, payer as "from", payee as "to", amount, reference, md5(reference) as digest from outbox
          where status is null and (problem is not distinct from $1) = $2 order by id limit $3`,
         [IN_DOUBT, inDoubt, limit],
       ));
       await (rows.length > 0 ? record((results = await ask(rows))) : sleep(idleMs));
     } catch (error) {
       complain(error);
+      if (["22021", "22P05"].includes(error.code)) {
+        await refuseUnreadable().catch(complain);
+      }
       await sleep(500);
     }
     // A proxy, a gateway or a narrow link may not take so many rows at once, and not all of them say so.

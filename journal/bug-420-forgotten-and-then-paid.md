@@ -1,0 +1,15 @@
+# 420: rows were called forgotten, and then paid
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**Found by** a model that tested the clients.
+
+**How it showed.** `pay` and TypeScript said `forgotten`, and a standby with no horizon then paid the key: from an earlier run's copy, or from this run's own repeat of a request that had another row pending.
+
+**Cause.** The fix of 232 doubted `forgotten` only if this call knew of a copy, and never took it back.
+
+**Fix.** `forgotten` is final only once every gateway in the list has said it. One that refuses the connection holds no copy, and is excused, unless this call has reached it or may still do so. A gateway that is not in the list cannot be asked.
+
+**Tests.** `TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy`, `TestAGatewayThatDoesNotRunHoldsNoCopyUntilTheRequestIsSentAgain`, and two in `sdk/typescript/test/gateway.test.ts`. They were seen to fail without the fix. Two old cases in Go and one in TypeScript required `forgotten` on one gateway's word. They now require that the other is heard.
+
+**Cost.** A forgotten key is sent to the standbys, which makes one with a longer horizon the writer, and pays the key if it was never logged. While a standby is silent, the key stays `pending`.
