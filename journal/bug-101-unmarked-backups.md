@@ -21,9 +21,16 @@ a copied stamp, or a trail that is ahead, withdraws the `Floor` in its first wri
 | Votes that wait for the trail's fsync | Two syncs in turn for each vote, and a second disk that can stop the validator |
 | **A stamp, and a trail that follows each vote and is synced every 5 s** | Only this was built |
 
-**What is left.** If every disk of a machine is set back block by block, all that the validator can read is just as after a loss of power at the
-moment of the snapshot. No local rule can tell the two apart, and a blackout must need no operator. A gateway that holds a later seal could tell;
-validators take no such message from a client yet. A backup that e0575b3 made has no stamp, so only the trail shows it, and only once a later program has voted there.
+**Whole machines.** If every disk is set back, or a backup by e0575b3 goes to a new machine, only others can tell. So in a stall each client shows every validator its last seal,
+in a `Status`, which e0575b3 ignores. Those who sealed height S had synced block S-1, so a validator does not resume below that, and no blackout is held up: `rejoin/shown.go`.
+One that is shown the seal after it has resumed stops at the first block that contradicts it, and keeps the proof.
+A seal counts only under the validator's own roster or a later one. It does not count against `--trust-journal`, a sealed nonce, or a disk that is of another log already:
+one processor could otherwise halt for ever a log that the scheme has accepted. With stamps and trails erased and a gateway running, no validator resumed in six runs of six.
+`TestALaterSealKeepsAValidatorFromResuming` and `TestASealThatComesTooLateStopsTheSecondLog` fail without this. `TestAGatewaysSealKeepsOldMachinesFromSealingASecondLog` has real processes.
+
+**What cannot be told apart.** Take two histories. In one, every machine loses power at time T. In the other, all go on, and are later set back to their snapshots of T, while no client
+that saw more can reach them. Each validator then has the same disks, clock and messages in both. It must resume in the first, so it does in the second.
+An anchor helps only if it has a later amendment: its date alone may be an operator's `--vouch`.
 
 **Tests.** `TestOldCopiesDoNotStartTheLogAgain` and `TestOnlyAFolderThatMayLackVotesIsDoubted`. `TestAGatewayKeepsItsEvidenceOfAReplacedLog` and
 `TestARunningConsoleSaysThatTheLogHasBeenReplaced` need a second log, so they now erase stamps and trails first. They assert what they did.

@@ -27,9 +27,6 @@ func init() {
 
 // Scripts is the list. A fix takes its script off it.
 var Scripts = []Script{
-	{Bug: 102, Path: "promises/known-102-killed-gateway-misses-a-second-log.py"},
-	{Bug: 213, Path: "operator/running-gateway-misses-a-shorter-log.py"},
-	{Bug: 214, Path: "operator/anchors-do-not-stop-a-second-log.py"},
 	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
 	{Bug: 103, Path: "promises/known-103-founders-forge-a-receipt.py"},
 	{Bug: 259, Path: "leads/memo-retry-conflicts-after-going-back.py", Old: true},

@@ -112,7 +112,7 @@ func (w *theft) start(height uint64, keys int) {
 	w.own, state = w.truth.disk(w.t, live.Height)
 	_, identity, voter := w.truth.Validator(keys)
 	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
-	config.Noted, config.NotedHeader = w.noted, w.notedHeader
+	config.Noted, config.NotedSince.Header = w.noted, w.notedHeader
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
 }
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Config is what a validator is, apart from its state.
@@ -27,8 +27,8 @@ type Config struct {
 	// Noted, if not nil, is a roster that is trusted to have been in force. Until its log has come to that, the validator asks that
 	// fleet for blocks. It takes no log that contradicts it.
 	Noted *ledger.Roster
-	// NotedHeader, unless it is zero, is a header of the true log, after which only Noted and later rosters have sealed any.
-	NotedHeader canon.Hash
+	// NotedSince, unless it is zero, is a header of the true log, after which only Noted and later rosters have sealed any.
+	NotedSince proof.Mark
 	// Cores executes large batches. It is nil on a single thread.
 	Cores ledger.Cores
 	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.

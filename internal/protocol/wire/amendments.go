@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -10,6 +11,20 @@ import (
 // Several messages hold every amendment since genesis, and those can come to far more than a frame. So a connection
 // carries a long history apart from them: once, in pieces, and only what the other side lacks. These messages are for
 // that, and never get beyond package mesh.
+
+// ShortHistory is the most bytes of amendments that stay in their message.
+const ShortHistory = 32 << 10
+
+// Latest returns as many of the last amendments as stay in a message. A client may send no more.
+func Latest(history []*ledger.Amendment) []*ledger.Amendment {
+	room := ShortHistory
+	for i, a := range slices.Backward(history) {
+		if room -= len(canon.Encode(a)); room < 0 {
+			return history[i+1:]
+		}
+	}
+	return history
+}
 
 // Amended names the roster after a number of amendments.
 type Amended struct {

@@ -21,8 +21,7 @@ func (w *Writer) resume() {
 	retention := pending.Retention(config.Horizon)
 	stale := func(at Cursor) bool { return at.Time < w.env.Now.Add(-retention-retention/4).UnixNano() }
 	if retention > 0 && !env.KeepsUndated(config.Index) && (stale(w.keys.Cursor()) || config.FeedMaySkip && stale(from)) {
-		seek := follow.NewSeek(w.env, w.sources, w.fetcher, retention, w.keys.Owes)
-		seek.CompareWith(w.higherCursor())
+		seek := follow.NewSeek(w.env, w.sources, w.fetcher, w.witness, retention, w.keys.Owes)
 		w.restart(Cursor{}, seek)
 	} else {
 		w.restart(from, nil)
@@ -32,13 +31,6 @@ func (w *Writer) resume() {
 // lowerCursor returns the lower of the index's and the feed's cursors.
 func (w *Writer) lowerCursor() Cursor {
 	if w.env.Config.Feed != nil && w.feed.cursor.Height < w.keys.Cursor().Height {
-		return w.feed.cursor
-	}
-	return w.keys.Cursor()
-}
-
-func (w *Writer) higherCursor() Cursor {
-	if w.feed.cursor.Height > w.keys.Cursor().Height {
 		return w.feed.cursor
 	}
 	return w.keys.Cursor()

@@ -18,12 +18,8 @@ import (
 // A message with a long history of amendments leaves without it, behind whatever part of it the other side lacks, and
 // is made whole again before anyone sees it. See wire.Abridged. All that one process sends are of one history, its log's.
 
-const (
-	// shortHistory is the most bytes of amendments that stay in their message.
-	shortHistory = 32 << 10
-	// historyPiece ends a piece. With one more amendment of the largest size, it is still far below any limit on a frame.
-	historyPiece = 128 << 10
-)
+// historyPiece ends a piece. With one more amendment of the largest size, it is still far below any limit on a frame.
+const historyPiece = 128 << 10
 
 var errUnknownHistory = errors.New("its amendments follow none that are known here")
 
@@ -37,7 +33,9 @@ func fitting(amendments []*ledger.Amendment, room int) int {
 	return len(amendments)
 }
 
-func isLong(history []*ledger.Amendment) bool { return fitting(history, shortHistory) < len(history) }
+func isLong(history []*ledger.Amendment) bool {
+	return fitting(history, wire.ShortHistory) < len(history)
+}
 
 // hashAt returns the hash of the roster after count amendments of a history, which has at least that many, and some.
 func hashAt(history []*ledger.Amendment, count int) canon.Hash {

@@ -95,7 +95,7 @@ func TestEveryAnswerReachesAClientWhateverItsHistory(t *testing.T) {
 	} {
 		must(t, sender.Stream(context.Background(), peer, m))
 		heard.expectWhole(m)
-		if size := sender.Stats().Traffic[Flow{wire.Name(m), Out}].Bytes; size > shortHistory {
+		if size := sender.Stats().Traffic[Flow{wire.Name(m), Out}].Bytes; size > wire.ShortHistory {
 			t.Errorf("the frame of a %s had %d bytes", wire.Name(m), size)
 		}
 	}

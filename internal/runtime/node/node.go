@@ -236,7 +236,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
-		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster, NotedHeader: trust.Since.Header, Cores: cores.IfSeveral(),
+		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster, NotedSince: trust.Since, Cores: cores.IfSeveral(),
 	}
 	rand.Read(c.Nonce[:])
 	replica := catchup.Config{

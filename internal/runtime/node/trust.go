@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 // loadTrust joins all that a validator knows of the roster: genesis, the anchors that its operator has given it, its own
 // roster_file and its log. Without a recent one it could not tell its peers from a thief of their former keys.
 func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
+	if err := n.checkNoFork(); err != nil {
+		return proof.Trust{}, err
+	}
 	given := filepath.Join(n.setup.DataDir, "roster.json")
 	trust, err := anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), given, n.setup.RosterFile)
 	if err != nil {
@@ -42,9 +47,26 @@ func checkLog(trust proof.Trust, last *proof.Header, next *ledger.Roster) error 
 	return nil
 }
 
+const twoLogsAdvice = `two logs have been sealed, so keep its disk and its anchors, and follow "A contradicted log" in the operators' guide`
+
 func adviseOnLog(err error) error {
-	return fmt.Errorf("this validator's log: %w; start it on an empty disk, and delete its roster_file and "+
-		"anchors only if its peers' /plan contradicts them too", err)
+	return fmt.Errorf("this validator's log: %w; %s", err, twoLogsAdvice)
+}
+
+// keepFork saves the proof of a second log. The next start could not find it out again, and would go on with that log.
+func (n *node) keepFork(fork *chain.Fork) error {
+	return errors.Join(adviseOnLog(fork), anchors.KeepFork(n.setup.DataDir, fork))
+}
+
+func (n *node) checkNoFork() error {
+	path := anchors.ForkIn(n.setup.DataDir)
+	_, err := os.Stat(path)
+	if err == nil {
+		return adviseOnLog(fmt.Errorf("%s shows that it is not the only one", path))
+	} else if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func checkTrust(trust proof.Trust, now time.Time) error {

@@ -97,7 +97,7 @@ func stallAdvice(status *Status, peers int) string {
 		return fmt.Sprintf("others have reached height %d, and this validator cannot fetch their blocks: check its network",
 			status.KnownHeight)
 	case !status.Current:
-		return "too few validators have come back for a quorum: start the rest, and if they lost their disks, " +
+		return "too few validators have come back for a quorum, or their disks are old: start the rest, and if they lost their disks, " +
 			`follow "A blackout" in the operators' guide; if the fleet has changed since this disk's last block, get a newer anchor first`
 	}
 	return "a third of the fleet may be down or cut off, or clocks may be wrong: the console names who is missing; " +

@@ -110,6 +110,12 @@ func New(config Config) (*Console, error) {
 	if config.Auditor != nil {
 		c.reader = newReader(cmp.Or(config.Trust, proof.TrustGenesis(c.founding)), config.Auditor)
 	}
+	if c.reader != nil && config.RosterFile != "" {
+		if err := c.recall(); err != nil {
+			c.reader.pool.Close()
+			return nil, err
+		}
+	}
 	page, err := fs.Sub(files, "page")
 	if err != nil {
 		return nil, err

@@ -3,15 +3,18 @@ package console
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // This file notices that the log is no longer the one that the console has shown, as after most validators were restored from
 // backups. Two verified headers prove it. So do two status ports that each contradict themselves; one may lie. The console then says
-// so and answers no look-up, until it is restarted.
+// so and answers no look-up, until it is restarted. It keeps the last verified header in a file, so a restart finds that out again.
 
 const (
 	maxWitnesses = 5
@@ -120,7 +123,7 @@ func (c *Console) upholds(ctx context.Context, target int, shown *landmark) bool
 func (c *Console) contradiction() error {
 	if c.reader != nil {
 		if last, lost := c.reader.lastShown(); lost {
-			return landmarkOf(&last).lost()
+			return fmt.Errorf("%w, without its file %s", landmarkOf(&last).lost(), filepath.Base(c.sealFile()))
 		}
 	}
 	c.mu.Lock()
@@ -136,13 +139,29 @@ func landmarkOf(h *proof.Header) landmark {
 }
 
 // note compares a believed header with the last. The caller holds mu.
-func (r *reader) note(h *proof.Header) {
-	if r.last.Height > 0 && (landmarkOf(h).contradicts(landmarkOf(&r.last)) || h.Height == r.last.Height && h.Hash() != r.last.Hash()) {
+func (r *reader) note(s *proof.Sealed) {
+	if r.last.Height > 0 && chain.PlaceOf(&r.last).Excludes(&s.Header) {
 		r.lost = true
 	}
-	if !r.lost && h.Height > r.last.Height {
-		r.last = *h
+	if !r.lost && s.Header.Height > r.last.Height {
+		if r.last = s.Header; r.seals != nil {
+			r.seals.KeepSeal(s)
+		}
 	}
+}
+
+// sealFile is where a console with an auditor's key keeps the last seal that it has believed.
+func (c *Console) sealFile() string { return c.config.RosterFile + ".seal" }
+
+// recall takes up the header that an earlier run believed last.
+func (c *Console) recall() (err error) {
+	if c.reader.seals, err = logcache.OpenSeal(c.sealFile(), c.founding.Network, c.config.Logger); err != nil {
+		return err
+	}
+	if last := c.reader.seals.LastSeal(); last != nil {
+		c.reader.last = last.Header
+	}
+	return nil
 }
 
 func (r *reader) lastShown() (last proof.Header, lost bool) {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,34 @@ func TestLookUpsEndOnceAShownHeaderIsContradicted(t *testing.T) {
 	}
 	if w := get(c, "/api/view", ""); !strings.Contains(w.Body.String(), "contradicts") {
 		t.Errorf("the view is %s", w.Body)
+	}
+}
+
+func TestARestartedConsoleRemembersWhatItHasShown(t *testing.T) {
+	a := newAmended(t)
+	other := testnet.New(a.shape).Sealer()
+	for amendQuota(other); other.State.Height() < a.State.Height()+3; {
+		other.Seal()
+	}
+	a.logs = map[int][]*proof.Block{0: other.Blocks, 1: other.Blocks, 2: other.Blocks, 3: other.Blocks}
+	config := a.console(t, a.State.Roster().Amendments).config
+	config.RosterFile = filepath.Join(t.TempDir(), "key.roster")
+	start := func() *Console {
+		c, err := New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(c.reader.pool.Close)
+		c.picture.roster, c.picture.height = a.State.Roster(), other.State.Height()
+		return c
+	}
+	if r := start().reader; !r.believes(r.inquire(a.State.Roster()), a.State.Head(), a.State.Roster()) {
+		t.Fatal("the first log is not believed")
+	}
+	for range 2 {
+		if w := get(start(), "/api/totals", "secret"); w.Code != http.StatusConflict {
+			t.Errorf("%d: %s", w.Code, w.Body)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -40,8 +41,9 @@ type reader struct {
 
 	mu    sync.Mutex
 	trust proof.Trust
-	last  proof.Header // the highest that has been believed
-	lost  bool         // another that was believed contradicts it
+	seals *logcache.SealFile // keeps last for the next start; nil without a roster file
+	last  proof.Header       // the highest that has been believed
+	lost  bool               // another that was believed contradicts it
 }
 
 type answer struct {
@@ -126,12 +128,13 @@ func (r *reader) trusted() proof.Trust {
 }
 
 // learn renews the trust by a header that is believed, and returns false if the two contradict each other.
-func (r *reader) learn(h *proof.Header, sealer *ledger.Roster) bool {
+func (r *reader) learn(s *proof.Sealed, sealer *ledger.Roster) bool {
+	h := &s.Header
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	admitted := r.trust.Admits(h, sealer) == nil
 	if admitted || h.Roster == r.last.Roster {
-		r.note(h)
+		r.note(s)
 	}
 	if !admitted || r.lost {
 		return false
@@ -164,7 +167,7 @@ func (r *reader) believes(q *inquiry, s *proof.Sealed, sealer *ledger.Roster) bo
 			return false
 		}
 	}
-	return r.learn(&s.Header, sealer)
+	return r.learn(s, sealer)
 }
 
 // seconds counts a witness whose word is all that is needed, and reports whether it has: the header has been verified, and

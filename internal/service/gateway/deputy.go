@@ -10,9 +10,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/rotation"
 )
 
+type sealedIndex struct {
+	*writer.MemoryIndex
+	writer.SealKeeper
+}
+
 // openDeputy opens the client that takes dated keys while the gateway's own is learning. Its index is empty, but has the
-// folder's last cursor, so that it too submits nothing to a log that contradicts the folder.
-func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor) (*client.Client, error) {
+// folder's last cursor and seal, so that it too submits nothing to a log that contradicts the folder.
+func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor, seals writer.SealKeeper) (*client.Client, error) {
 	landmark, err := g.loadLandmark()
 	if err != nil {
 		return nil, err
@@ -28,7 +33,7 @@ func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor) (*
 	key, next := keyFile.Signers()
 	return client.Open(client.Options{
 		Genesis: g.Genesis, Processor: g.Processor, Key: key, NextKey: next, Landmark: landmark, Addresses: g.Addresses,
-		Index: index, Horizon: min(cmp.Or(g.Horizon, deputy.Horizon), deputy.Horizon),
+		Index: sealedIndex{index, seals}, Horizon: min(cmp.Or(g.Horizon, deputy.Horizon), deputy.Horizon),
 		MaxPending: g.MaxPending, Forward: g.Forward, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
 	})
 }

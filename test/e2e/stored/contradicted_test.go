@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -20,6 +22,7 @@ func TestAGatewayKeepsItsEvidenceOfAReplacedLog(t *testing.T) {
 	submit(t, n, payment)
 	n.Stop()
 	restore()
+	settleOnSecondLog(t, n)
 
 	parts := filepath.Join(gateway.DataDir, "*", "*.part") // which never change
 	evidence, err := filepath.Glob(parts)
@@ -34,11 +37,29 @@ func TestAGatewayKeepsItsEvidenceOfAReplacedLog(t *testing.T) {
 		t.Errorf("of the files %v, it has %v", evidence, left)
 	}
 
+	read(t, anchors.ForkIn(gateway.DataDir))
 	check(t, os.Rename(gateway.DataDir, gateway.DataDir+".evidence"))
 	n.Restart(gateway)
 	e2e.Eventually(t, "the gateway to listen", func() bool { return n.Run("status").Code == 0 })
 	if again := submit(t, n, payment); again.Outcome != "posted" {
 		t.Errorf("on the new log, the payment gave %+v", again)
+	}
+}
+
+// The validators cannot tell that they were set back. The gateway was killed before it had saved anything but its last seal.
+func TestAGatewaysSealKeepsOldMachinesFromSealingASecondLog(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--gateways", "1")
+	gateway, restore := &n.Gateways[0].Process, backUp(t, n)
+	submit(t, n, transfers(transfer(firstKey, "0:1", "1:1", "")))
+	n.KillAll()
+	n.Restart(gateway)
+	restore()
+	for _, v := range n.Validators {
+		e2e.Eventually(t, "a validator to find that its disk is old", func() bool {
+			log := string(read(t, v.Log))
+			return strings.Contains(log, "journal_old") || strings.Contains(log, "disks_old") || strings.Contains(log, "two logs have been sealed")
+		})
 	}
 }
 
@@ -59,8 +80,22 @@ func TestARunningConsoleSaysThatTheLogHasBeenReplaced(t *testing.T) {
 	if strings.Contains(view.Verdict.Text, "contradicts") {
 		t.Fatalf("after a restart it says: %s", view.Verdict.Text)
 	}
+	n.Kill(n.Processes()[len(n.Validators):]...) // or a gateway would keep the second log from beginning
 	restore()
 	e2e.Eventually(t, "the verdict", func() bool { return read() && strings.Contains(view.Verdict.Text, "contradicts") })
+}
+
+// settleOnSecondLog restarts the validators once they have sealed it. Until then, a gateway's seal would stop them.
+func settleOnSecondLog(t *testing.T, n *e2e.Network) {
+	validators, restored := n.Processes()[:len(n.Validators)], time.Now()
+	for _, v := range n.Validators {
+		e2e.Eventually(t, "a second log", func() bool {
+			var blocks []node.Block
+			return node.Get(t.Context(), strings.TrimSuffix(v.StatusURL, "/status"), "/blocks?after=0", &blocks) == nil && len(blocks) > 1 && blocks[len(blocks)-2].Time.After(restored)
+		})
+	}
+	n.Kill(validators...)
+	n.Restart(validators...)
 }
 
 // backUp copies every validator's disk, and returns a function that starts them all on those copies, with no means to tell.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Index remembers the processor's logged keys. It is a cache of the log: after any error the Writer
@@ -37,6 +38,13 @@ const WorthCores = 4096
 func KeepsUndated(index Index) bool {
 	keeper, says := index.(interface{ KeepsUndated() bool })
 	return says && keeper.KeepsUndated()
+}
+
+// SealKeeper is an Index that also keeps the last seal from which anything was answered. The Index's own cursor is saved too seldom to show
+// that the last few blocks have been lost.
+type SealKeeper interface {
+	LastSeal() *proof.Sealed
+	KeepSeal(*proof.Sealed)
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.

@@ -2,41 +2,206 @@ package follow
 
 import (
 	"fmt"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// stopIfForked ends the Writer if the newest fleet has sealed the next height on top of another header than the cursor's.
-func (h *Head) stopIfForked(s *proof.Sealed) {
-	forks := s.Header.Height == h.cursor.Height+1 && s.Header.Previous != h.cursor.Header && s.Header.Roster == h.newest.Hash
-	if forks && h.env.Witnessed(h.cursor) && s.Verify(h.env.Config.Scheme, h.newest) == nil {
-		h.env.Stop(h.cursor.Contradicted(fmt.Sprint("theirs has ", s.Header.Previous, " there")))
+// Witness holds the fleet to every header that the Writer knows of: the head, the stored cursors, the last seal and the anchor's.
+// It ends the Writer on proof of a log that lacks one. Both were sealed, so only people can say which stands.
+type Witness struct {
+	env     *env.Env
+	head    *Head
+	fetcher *Fetcher
+	stored  func() [2]env.Cursor // the index's and the feed's
+
+	keeper  env.SealKeeper // nil if the index is none
+	seal    *proof.Sealed  // the highest that has been verified, in this run or an earlier one; nil if there is none
+	place   chain.Place    // of that seal
+	movedAt time.Time      // when a block last came
+
+	probes map[ledger.ValidatorID]*probe
+	showing
+}
+
+// probe is a question for a validator's own last header.
+type probe struct {
+	Request
+	askedAt time.Time
+}
+
+// NewWitness begins with the seal that the index has kept.
+func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
+	w := &Witness{env: f.env, head: f.peers.head, fetcher: f, stored: stored, probes: map[ledger.ValidatorID]*probe{}}
+	w.shown = map[ledger.ValidatorID]bool{}
+	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
+		if w.seal = w.keeper.LastSeal(); w.seal != nil {
+			w.place = chain.PlaceOf(&w.seal.Header)
+		}
+	}
+	return w
+}
+
+// Keep takes the last seal of some blocks that have been learnt, before anything is answered from them.
+func (w *Witness) Keep(s *proof.Sealed, verified bool) {
+	w.movedAt = w.env.Now
+	clear(w.probes)
+	if !verified || s.Header.Height <= w.place.Height {
+		return
+	}
+	w.seal, w.place = s, chain.PlaceOf(&s.Header)
+	clear(w.shown)
+	if w.keeper != nil {
+		w.keeper.KeepSeal(s)
 	}
 }
 
-// comparePatience is for how many units a Seek waits for the header at a stored cursor. Validators may all have pruned it.
+// followed returns the places that this Writer, or an earlier one, has reached by following a log. Some may be zero.
+func (w *Witness) followed() (places [4]chain.Place) {
+	stored := w.stored()
+	for i, at := range [...]env.Cursor{stored[0], stored[1], w.head.cursor} {
+		if w.env.Witnessed(at) {
+			places[i] = chain.Place{Mark: at.Mark(), Time: at.Time}
+		}
+	}
+	places[3] = w.place
+	return places
+}
+
+func (w *Witness) held() []chain.Place {
+	followed := w.followed()
+	return append(followed[:], chain.Place{Mark: w.env.Config.KnownSince})
+}
+
+// highest returns the last place that has been followed to.
+func (w *Witness) highest() (top chain.Place) {
+	for _, p := range w.followed() {
+		if p.Height > top.Height {
+			top = p
+		}
+	}
+	return top
+}
+
+// excluder returns a place that shows a header to be of another log.
+func (w *Witness) excluder(h *proof.Header) (p chain.Place, found bool) {
+	for _, p := range w.held() {
+		if p.Excludes(h) {
+			return p, true
+		}
+	}
+	known, since := w.env.Config.Known, w.env.Config.KnownSince
+	return chain.Place{Mark: since}, since.Height > 0 && h.Height > since.Height && h.Roster != known.Hash && known.Former(h.Roster) != nil
+}
+
+func (w *Witness) stop(p chain.Place, rival *proof.Sealed) {
+	holder, h := "this one", &rival.Header
+	if p.Time == 0 {
+		holder = "its anchor"
+	}
+	w.env.Stop(&chain.Fork{Held: p, Seal: w.seal, Rival: rival, Err: fmt.Errorf(
+		"%w: %s has header %v at height %d and position %d, but they have sealed header %v at height %d and position %d, at %v, "+
+			"so committed entries may be missing from it", env.ErrContradicted, holder, p.Header, p.Height, p.Position,
+		h.Hash(), h.Height, h.Position, time.Unix(0, h.Time).UTC().Truncate(time.Second))})
+}
+
+// OnBlock judges the block that the head has moved to. If it holds a nonce of this Writer's, nothing that is held can be above it.
+func (w *Witness) OnBlock(s *proof.Sealed, present bool) {
+	if p, found := w.excluder(&s.Header); found {
+		w.stop(p, s)
+	} else if present {
+		for _, p := range w.held() {
+			if p.Height > s.Header.Height {
+				w.stop(p, s)
+			}
+		}
+	}
+}
+
+// OnHearsay judges a header that nothing vouches for but its seal, which is not checked yet. It returns false if that is a forgery.
+func (w *Witness) OnHearsay(s *proof.Sealed) (honest bool) {
+	p, found := w.excluder(&s.Header)
+	if found && !w.proves(s) {
+		return false
+	} else if found {
+		w.stop(p, s)
+	}
+	return true
+}
+
+// proves reports whether a seal would make a receipt good. Retired keys cannot make such a one, or their thief could stop everyone.
+func (w *Witness) proves(s *proof.Sealed) bool {
+	sealer, trust := w.head.former(s.Header.Roster), proof.Trust{Roster: w.head.newest, AsOf: w.env.Now}
+	return sealer != nil && trust.Confirms(s, sealer, w.env.Now) == nil && s.Verify(w.env.Config.Scheme, sealer) == nil
+}
+
+func (w *Witness) silent() bool { return w.env.Now.Sub(w.movedAt) >= w.env.LongestSilence() }
+
+// OnRoutes asks a validator that seems to be behind for its last header, unless blocks are coming. A shorter log sends no update.
+func (w *Witness) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
+	if !w.silent() || m.Height == 0 || m.Height >= w.highest().Height && len(m.Amendments) >= len(w.head.newest.Amendments) {
+		return
+	}
+	if last := w.probes[from]; last != nil && w.env.Now.Sub(last.askedAt) < w.env.LongestSilence() {
+		return
+	}
+	p := &probe{askedAt: w.env.Now}
+	w.probes[from] = p
+	w.fetcher.Open(&p.Request)
+	w.fetcher.Ask(&p.Request, from, w.question(m.Height)(p.Number()))
+}
+
+func (w *Witness) question(height uint64) func(request uint64) wire.Message {
+	return func(request uint64) wire.Message {
+		return &wire.GetUpdates{Request: request, Processor: w.env.Config.Processor, From: height, Count: 1}
+	}
+}
+
+// OnUpdates takes the answer to such a question, and ignores any other.
+func (w *Witness) OnUpdates(from ledger.ValidatorID, m *wire.Updates) {
+	if p := w.probes[from]; p != nil && p.Number() == m.Request && p.Awaits(from) && len(m.Updates) > 0 {
+		p.Hear(from, nil)
+		w.OnHearsay(&m.Updates[0].Sealed)
+	}
+}
+
+// comparePatience is for how many units a comparison goes on at least.
 const comparePatience = 10
 
-// compareWith returns a question for the log's header at a stored cursor, which following is about to pass over. The Writer ends
-// if that is another, under a seal that proves it.
-func (h *Head) compareWith(stored env.Cursor) *Fetch {
-	question := func(request uint64) wire.Message {
-		return &wire.GetUpdates{Request: request, Processor: h.env.Config.Processor, From: stored.Height, Count: 1}
-	}
-	accept := Expect(func(answer *wire.Updates) error {
-		if len(answer.Updates) != 1 || answer.Updates[0].Header.Height != stored.Height {
+// comparison asks for the log's header at a place that following is about to pass over.
+type comparison struct {
+	Fetch
+	witness *Witness
+	place   chain.Place
+	rival   *proof.Sealed // another header there, under a seal that proves nothing any more
+	until   time.Time
+}
+
+func (w *Witness) compareWith(p chain.Place) *comparison {
+	c := &comparison{witness: w, place: p, until: w.env.Now.Add(comparePatience * w.env.Unit)}
+	c.Fetch = Fetch{Question: w.question(p.Height), Patience: 2 * w.env.Unit, Accept: Expect(func(answer *wire.Updates) error {
+		if len(answer.Updates) != 1 || answer.Updates[0].Header.Height != p.Height {
 			return ErrWrongAnswer
 		}
-		s := &answer.Updates[0].Sealed
-		if theirs := s.Header.Hash(); theirs != stored.Header {
-			if !h.Vouches(s) || s.Verify(h.env.Config.Scheme, h.former(s.Header.Roster)) != nil {
-				return ErrWrongAnswer
-			}
-			h.env.Stop(stored.Contradicted(fmt.Sprint("theirs has ", theirs, " there")))
+		if s := &answer.Updates[0].Sealed; !w.OnHearsay(s) {
+			c.rival = s
+			return ErrWrongAnswer
 		}
 		return nil
-	})
-	return &Fetch{Question: question, Accept: accept, Patience: 2 * h.env.Unit}
+	})}
+	return c
+}
+
+// step returns true once the header has come, or most validators have said that they have pruned it. Silence shows nothing.
+func (c *comparison) step() (done bool) {
+	w, fleet := c.witness, len(c.witness.head.newest.Fleet)
+	_, answered := w.fetcher.Step(&c.Fetch)
+	if !answered && c.rival != nil && len(c.lied) > ledger.Faults(fleet) && w.fetcher.KnowsWhoAnswers() {
+		w.stop(c.place, c.rival)
+	}
+	return answered || len(c.gone)+len(c.lied) >= ledger.Quorum(fleet) && w.env.Await(c.until)
 }

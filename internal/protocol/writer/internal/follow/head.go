@@ -54,6 +54,9 @@ func (h *Head) Roster() *ledger.Roster { return h.roster }
 // Newest returns the latest roster that is known to have been in force.
 func (h *Head) Newest() *ledger.Roster { return h.newest }
 
+// Guided reports whether the next blocks are believed for their hashes, and not for their seals.
+func (h *Head) Guided() bool { return h.guide != nil }
+
 // Restart goes to a stored cursor, which may be old or of another log. The zero cursor stands for genesis.
 func (h *Head) Restart(at env.Cursor) {
 	founding := h.env.Config.Founding

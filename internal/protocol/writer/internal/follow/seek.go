@@ -40,42 +40,35 @@ type Seek struct {
 	probe    *Fetch // nil between two
 	answered bool   // some probe has been, so head is no great lie
 
-	comparing    *Fetch // see CompareWith; nil once it is over
-	compareUntil time.Time
+	witness   *Witness
+	comparing *comparison // nil until it has begun
 }
 
 // NewSeek begins a search for a block that is at least so old.
-func NewSeek(e *env.Env, s *Sources, f *Fetcher, retention time.Duration, owes func(env.Cursor, int64) bool) *Seek {
-	return &Seek{env: e, sources: s, fetcher: f, present: e.Now.UnixNano(), retention: retention, owes: owes}
+func NewSeek(e *env.Env, s *Sources, f *Fetcher, w *Witness, retention time.Duration, owes func(env.Cursor, int64) bool) *Seek {
+	return &Seek{env: e, sources: s, fetcher: f, witness: w, present: e.Now.UnixNano(), retention: retention, owes: owes}
 }
 
 // Requests yields the requests that are under way.
 func (s *Seek) Requests(yield func(*Request) bool) {
-	for _, f := range [...]*Fetch{s.probe, s.comparing} {
-		if f != nil && !yield(&f.Request) {
-			return
-		}
+	if s.probe != nil {
+		yield(&s.probe.Request)
+	} else if s.comparing != nil {
+		yield(&s.comparing.Request)
 	}
 }
 
-// CompareWith has the search also make sure that the log has a stored cursor, which it may pass over.
-func (s *Seek) CompareWith(stored env.Cursor) {
-	if s.env.Witnessed(stored) {
-		s.comparing = s.sources.head.compareWith(stored)
-	}
-}
-
+// compared makes sure that the log has the last header that was followed, since following may begin after that.
+// One that it has yet to come to is compared in passing.
 func (s *Seek) compared() bool {
-	if s.comparing == nil {
+	top := s.witness.highest()
+	if top.Height == 0 || top.Height > s.old.Height {
 		return true
 	}
-	if s.compareUntil.IsZero() {
-		s.compareUntil = s.env.Now.Add(comparePatience * s.env.Unit)
+	if s.comparing == nil {
+		s.comparing = s.witness.compareWith(top)
 	}
-	if _, answered := s.fetcher.Step(s.comparing); answered || s.env.Await(s.compareUntil) {
-		s.comparing = nil
-	}
-	return s.comparing == nil && !s.env.Stopped()
+	return s.comparing.step() && !s.env.Stopped()
 }
 
 // Step goes on with the search, and returns the block's cursor once it is done.

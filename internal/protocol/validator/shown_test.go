@@ -1,0 +1,108 @@
+package validator
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// lostSeal returns the seal that comes so many blocks after the first. It has the votes of validators 0 to 2.
+func lostSeal(blocks int) *proof.Sealed {
+	fleet := newFleet(1, 4)
+	for range blocks {
+		fleet.Commit(idle(fleet, 1))
+	}
+	return fleet.State.Head()
+}
+
+func (s *trial) show(seal *proof.Sealed) {
+	s.Receive(s.now, wire.Peer{Role: wire.Processor}, &wire.Status{Head: seal})
+}
+
+func (s *trial) resumes() bool {
+	for _, id := range s.others(proof.Fleet) {
+		s.hear(id, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+	}
+	s.run(2 * s.timing().Resume)
+	return s.Status().Voting
+}
+
+// forks commits a block, and reports whether the validator stops with the proof of two logs.
+func (s *trial) forks(content testnet.Content) bool {
+	block, before := s.fleet.Commit(content).Block, s.state.Epoch()
+	if _, err := s.state.Replay(block); err != nil {
+		s.t.Fatal(err)
+	}
+	s.commit(&env.Summary{Block: block, Before: before})
+	effects, _ := s.Step(s.now)
+	_, forked := errors.AsType[*chain.Fork](effects.Fatal)
+	return forked
+}
+
+func TestALaterSealKeepsAValidatorFromResuming(t *testing.T) {
+	forged := *lostSeal(5)
+	forged.Seal.Signature = lostSeal(4).Seal.Signature
+	for name, c := range map[string]struct {
+		self             ledger.ValidatorID
+		shown, anchor    *proof.Sealed
+		trusted, resumes bool
+	}{
+		"a client's":                        {self: 3, shown: lostSeal(2)},
+		"the anchor's":                      {self: 3, anchor: lostSeal(2)},
+		"the next, with a forgotten vote":   {self: 0, shown: lostSeal(1)},
+		"the next, as after a blackout":     {self: 3, shown: lostSeal(1), anchor: lostSeal(1), resumes: true},
+		"a forgery":                         {self: 3, shown: &forged, resumes: true},
+		"a client's, against an operator":   {self: 0, shown: lostSeal(5), trusted: true, resumes: true},
+		"the anchor's, against an operator": {self: 3, anchor: lostSeal(5), trusted: true},
+	} {
+		s := restarted(t, newFleet(1, 4), c.self)
+		if s.config.TrustJournal = c.trusted; c.anchor != nil {
+			s.config.NotedSince = c.anchor.Header.Mark()
+		}
+		if s.start(); c.shown != nil {
+			s.show(c.shown)
+		}
+		if s.resumes() != c.resumes {
+			t.Errorf("%s: it resumed: %t", name, !c.resumes)
+		}
+	}
+}
+
+func TestASealThatComesTooLateStopsTheSecondLog(t *testing.T) {
+	for _, rounds := range []uint64{1, 9} { // by the first, it is the same log
+		s := restarted(t, newFleet(1, 4), 3)
+		if !s.resumes() {
+			t.Fatal("it has not resumed")
+		}
+		if s.show(lostSeal(3)); s.forks(idle(s.fleet, rounds)) != (rounds > 1) {
+			t.Errorf("after a block of %d rounds, it stopped: %t", rounds, rounds == 1)
+		}
+	}
+}
+
+// Otherwise one processor could halt, after every blackout, a log that the scheme has accepted.
+func TestAnAbandonedLogsSealHoldsNobodyUp(t *testing.T) {
+	fleet := newFleet(1, 4)
+	fleet.Commit(idle(fleet, 9))
+	s := restarted(t, fleet, 0)
+	if s.show(lostSeal(6)); !s.resumes() {
+		t.Fatal("it has not resumed")
+	}
+	if s.show(lostSeal(6)); s.forks(idle(fleet, 1)) {
+		t.Error("it has stopped")
+	}
+}
+
+func TestAValidatorDoesNotRejoinALogThatLacksItsAnchor(t *testing.T) {
+	s := wiped(t, newFleet(1, 4), 3)
+	s.config.NotedSince = lostSeal(5).Header.Mark()
+	if s.start(); !s.forks(testnet.Content{Nonces: []ledger.Nonce{s.config.Nonce}}) {
+		t.Error("it goes on")
+	}
+}

@@ -1,0 +1,136 @@
+package writer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// restored returns the fleet as it goes on, from now, from backups of its first second.
+func (w *world) restored() *world {
+	second := newWorld(w.TB, testnet.Shape{})
+	second.run(time.Second)
+	second.leap(w.now)
+	return second
+}
+
+func backedUp(t *testing.T) *world {
+	w := newWorld(t, testnet.Shape{})
+	w.run(time.Second)
+	return w
+}
+
+// killedIndex keeps nothing but the last seal.
+type killedIndex struct {
+	*MemoryIndex
+	seal **proof.Sealed
+}
+
+func (x killedIndex) LastSeal() *proof.Sealed  { return *x.seal }
+func (x killedIndex) KeepSeal(s *proof.Sealed) { *x.seal = s }
+
+func keepingOnly(seal **proof.Sealed) func(*Config) {
+	return withIndex(killedIndex{NewMemoryIndex(1), seal})
+}
+
+func TestTheLastSealAloneShowsASecondLog(t *testing.T) {
+	for _, c := range []struct{ length, horizon time.Duration }{{0, 0}, {time.Minute, 0}, {5 * time.Minute, MinHorizon}} {
+		var seal *proof.Sealed
+		first := backedUp(t)
+		first.start(keepingOnly(&seal)).commit(pay(1, 1))
+		second := first.restored()
+		second.run(c.length)
+		second.start(keepingOnly(&seal), func(config *Config) { config.Horizon = c.horizon }).requireContradicted()
+		first.start(keepingOnly(&seal)).commit(pay(2, 1))
+	}
+}
+
+func TestARunningWriterStopsAtAShorterLog(t *testing.T) {
+	for name, lost := range map[string]func(*world){"payments": nothing, "an amendment": moveOne} {
+		t.Run(name, func(t *testing.T) {
+			first := backedUp(t)
+			u := first.start()
+			lost(first)
+			first.run(time.Minute)
+			second := first.restored()
+			first.elsewhere, first.stalled = func(ledger.ValidatorID) *world { return second }, true
+			took := first.until("it stops", func() bool { second.tick(); return u.fatal != nil })
+			if !errors.Is(u.fatal, ErrContradicted) || took > 10*time.Second {
+				t.Errorf("after %v it ended with %v", took, u.fatal)
+			}
+		})
+	}
+}
+
+func TestALaggingFeedGetsNothingOfASecondLog(t *testing.T) {
+	first, index := backedUp(t), NewMemoryIndex(1)
+	backup := first.State.Height()
+	u := first.start(withIndex(index), feedFrom(Cursor{}))
+	first.run(5 * time.Second)
+	second := first.restored()
+	second.run(time.Second)
+	second.start(withIndex(index), feedFrom(u.news[backup-1].Cursor)).requireContradicted()
+}
+
+func TestAnAnchorStopsAWriterOnALogThatLacksIt(t *testing.T) {
+	for _, length := range []time.Duration{0, time.Minute} {
+		first := backedUp(t)
+		u := first.start()
+		moveOne(first)
+		first.run(time.Second)
+		second := first.restored()
+		second.run(length)
+		second.start(knowing(u)).requireContradicted()
+		first.start(knowing(u)).reach(Standby)
+	}
+}
+
+func TestAnOldStoredLogIsPassedOverOnlyIfMostHavePrunedIt(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.Busy, wire.Gone} {
+		w, index := newWorld(t, testnet.Shape{}), otherLog(t, 1)
+		w.start().commit(payments(1, 9)...)
+		w.run(5 * time.Minute)
+		height, until := index.Cursor().Height, w.now.Add(20*time.Second)
+		w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+			if a, ok := m.(*wire.Updates); ok && a.Updates[0].Header.Height == height && w.now.Before(until) {
+				return &wire.Refusal{Request: a.Request, Reason: reason}
+			}
+			return m
+		}
+		if u := w.start(withIndex(index), func(c *Config) { c.Horizon = MinHorizon }); reason == wire.Gone {
+			u.reach(Standby)
+		} else {
+			u.requireContradicted()
+		}
+	}
+}
+
+func TestAWriterShowsItsLastSealToAllOnlyInAStall(t *testing.T) {
+	w := backedUp(t)
+	u := w.start()
+	shown := func() (count int) {
+		for _, e := range u.sent {
+			if m, ok := e.Message.(*wire.Status); ok && m.Head.Header == w.State.Head().Header {
+				count++
+			} else if ok {
+				t.Fatalf("it showed height %d of %d", m.Head.Header.Height, w.State.Height())
+			}
+		}
+		return count
+	}
+	w.run(10 * time.Second)
+	w.stalled = true
+	fleet := len(w.State.Roster().Fleet)
+	if w.run(10 * time.Second); shown() != fleet {
+		t.Fatalf("it showed the seal %d times to %d validators", shown(), fleet)
+	}
+	u.Link(w.now, 3, true)
+	if u.step(); shown() != fleet+1 {
+		t.Error("a validator that came back was not shown it")
+	}
+}

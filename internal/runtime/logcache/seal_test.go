@@ -1,0 +1,44 @@
+package logcache
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+)
+
+func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
+	fleet, path := testnet.New(testnet.Shape{}).Sealer(), filepath.Join(t.TempDir(), "seal")
+	open := func(network byte) *SealFile {
+		f, err := OpenSeal(path, canon.Hash{network}, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(f.Sync)
+		return f
+	}
+	long := &fleet.Seal(fleet.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 1))).Sealed
+	short := &fleet.Seal().Sealed
+	open(1).KeepSeal(long)
+	open(1).KeepSeal(short)
+	open(1).KeepSeal(long)
+	if last := open(1).LastSeal(); last == nil || last.Header != short.Header || open(2).LastSeal() != nil {
+		t.Fatalf("it has %v, and for another network %v", last, open(2).LastSeal())
+	}
+	for at := range open(1).record(short) {
+		torn := open(1).record(short)
+		torn[at] ^= 1
+		if err := os.WriteFile(path, torn, 0o600); err != nil || open(1).LastSeal() != nil {
+			t.Fatalf("damage at byte %d passes: %v", at, err)
+		}
+	}
+	if err := os.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenSeal(filepath.Dir(path), canon.Hash{1}, slog.Default()); err == nil {
+		t.Error("a failed read passes for no seal")
+	}
+}
