@@ -29,6 +29,7 @@ type questions struct {
 	mu        sync.Mutex
 	open      []*question
 	askedOnce []uint64 // heights
+	updates   sync.Map // has the height and the line of each that is being fetched
 	// reach is how far apart two positions of one block have lately been, if answered is set.
 	reach    uint64
 	answered bool
@@ -127,15 +128,32 @@ func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Rece
 	if _, found := cutter.Cut(q.position); found { // another caller was quicker
 		return nil, cutter, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, updatePatience)
-	defer cancel()
-	header := r.Proof.Header.Mark()
-	reply, _ = c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.UpdateInLine(request, header, q.line) })
-	if reply.Update != nil {
-		cutter = c.blocks.add(reply.Update, r.Proof.Later, c.Roster())
+	fetched, header, later := make(chan *proof.Cutter, 1), r.Proof.Header.Mark(), r.Proof.Later
+	go func() { fetched <- c.fetchUpdate(header, later, q.line) }()
+	select {
+	case cutter = <-fetched:
 		if _, found := cutter.Cut(q.position); found {
 			return nil, cutter, nil
 		}
+	case <-time.After(updatePatience):
+	case <-ctx.Done():
 	}
 	return r, nil, nil
+}
+
+// fetchUpdate outlasts its caller's patience, since a narrow link may need longer. It returns nil if the line is fetching that
+// update already, or if none comes.
+func (c *Client) fetchUpdate(header proof.Mark, later *proof.Later, line ReceiptLine) *proof.Cutter {
+	key := [2]any{header.Height, line}
+	if _, already := c.questions.updates.LoadOrStore(key, nil); already {
+		return nil
+	}
+	defer c.questions.updates.Delete(key)
+	ctx, cancel := context.WithTimeout(c.running, linePatience)
+	defer cancel()
+	reply, _ := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.UpdateInLine(request, header, line) })
+	if reply.Update == nil {
+		return nil
+	}
+	return c.blocks.add(reply.Update, later, c.Roster())
 }

@@ -1,6 +1,6 @@
 # H4c: a large update on a gateway's narrow link (open)
 
-Date: 2027-01-06. Commit: 1704130. Status: current.
+Date: 2027-01-06. Commit: 1704130. Status: superseded by [bug-120-a-burst-on-a-narrow-link](bug-120-a-burst-on-a-narrow-link.md).
 
 **How it shows.** An independent tester found it while attacking [H4b](bug-h4b-overload-on-a-shared-core.md). A gateway on 2 Mbit/s was paid 16,000 times at once, which is 1.4 MB from each source.
 It answered no transfer for 60 to over 200 s, and received up to 50 MB. 1704130 is no better. Nothing was lost, and the gateway said that it was behind.

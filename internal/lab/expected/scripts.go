@@ -30,8 +30,6 @@ var Scripts = []Script{
 	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
 	{Bug: 103, Path: "promises/known-103-founders-forge-a-receipt.py"},
 	{Bug: 259, Path: "leads/memo-retry-conflicts-after-going-back.py", Old: true},
-	{Bug: 266, Path: "stress/replay-discards-large-blocks.py", Heavy: true},
-	{Bug: 120, Path: "promises/known-120-burst-on-a-narrow-link.py", Heavy: true},
 	{Bug: 267, Path: "core/dead-reserves-are-seated.py"},
 	{Bug: 267, Path: "leads/joiners-are-seated-before-they-start.py"},
 	{Bug: 268, Path: "core/last-working-committee-benched.py"},

@@ -80,7 +80,7 @@ func (c *client) start() {
 	config := writer.Config{
 		Founding: w.founding, Processor: c.processor, Key: w.secrets.Processors[c.processor], Scheme: w.scheme,
 		Index: pick(w.random, c.indexes...), Accounts: w.result.Seed%3 == 0,
-		SourcesOnly: !w.reseated,
+		SourcesOnly: !w.reseated, Link: c.inflow(),
 	}
 	w.fill(config.Seed[:])
 	if w.result.Seed%2 == 0 {

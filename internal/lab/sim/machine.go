@@ -85,6 +85,7 @@ func (m *machine) start() {
 	}
 	w.tracef(m.host, "starts at height %d", state.Height())
 	w.fill(m.config.Nonce[:])
+	m.config.Link = m.inflow()
 	// A liar's core must not stand down on seeing the votes that are cast in its name.
 	m.config.TrustJournal = m.config.TrustJournal || m.faulty
 	m.memory = memory{height: state.Height(), startedAt: w.now}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testlink"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -48,5 +50,34 @@ func narrowLink(w *world) {
 			}
 		})
 		return false
+	})
+}
+
+// narrowDownlinks has a storm in which the client and one validator get all but the messages of agreement through narrow links.
+func narrowDownlinks(w *world) {
+	w.narrow(w.clients[0].host, pick(w.random, 1., 4))
+	w.narrow(pick(w.random, w.machines...).host, pick(w.random, 2., 8))
+	w.storm(processFaults, networkFaults)
+}
+
+// narrow gives a host a link of so many megabits a second. Its program sees that from its next start.
+func (w *world) narrow(h *host, megabits float64) {
+	h.downlink = testlink.New(megabits)
+	h.downlink.Deliver = func(from ledger.ValidatorID, m wire.Message) {
+		if h.up() {
+			h.process.deliver(w.byID[from].host, m)
+		}
+	}
+	h.downlink.Break = func(from ledger.ValidatorID) {
+		if p := h.process; p != nil {
+			p.after(0, func() { p.hint(from, broken) })
+			w.topologyChanged()
+		}
+	}
+	last := w.now
+	w.every(5*ms, func() bool {
+		h.downlink.Carry(w.now - last)
+		last = w.now
+		return true
 	})
 }

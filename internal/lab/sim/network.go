@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testlink"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const ms = time.Millisecond
@@ -19,18 +22,26 @@ var oneWay = [4][4]time.Duration{
 
 // host is a place on the network: a validator's machine or a client.
 type host struct {
-	index   int
-	name    string
-	peer    wire.Peer
-	region  int
-	clock   clock
-	process *process // nil while it is down
-	uplink  *uplink  // nil if sending takes no time
-	cpu     *cpu     // nil if computing takes no time
+	index    int
+	name     string
+	peer     wire.Peer
+	region   int
+	clock    clock
+	process  *process       // nil while it is down
+	uplink   *uplink        // nil if sending takes no time
+	downlink *testlink.Link // nil if receiving takes no time
+	cpu      *cpu           // nil if computing takes no time
 	// detour is added to the time of every message from it or to it.
 	detour time.Duration
 	// arrivals has, by receiver, when the last message gets there: a connection keeps its order.
 	arrivals []time.Duration
+}
+
+func (h *host) inflow() inflow.Link {
+	if h.downlink == nil {
+		return nil
+	}
+	return h.downlink
 }
 
 func (h *host) up() bool { return h.process != nil }
@@ -145,5 +156,9 @@ func (w *world) arrive(from, to *host, m wire.Message) {
 		m = decoded
 	}
 	w.traceMessage("", from, to, m)
-	to.process.deliver(from, m)
+	if to.downlink != nil && from.peer.Role == wire.Validator && !wire.Perishable(m) {
+		to.downlink.Post(ledger.ValidatorID(from.peer.ID), m, 0)
+	} else {
+		to.process.deliver(from, m)
+	}
 }

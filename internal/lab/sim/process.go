@@ -61,7 +61,9 @@ func (w *world) launch(h *host, program program) {
 func (w *world) end(h *host) {
 	if h.up() {
 		w.tracef(h, "stops")
-		h.process = nil
+		if h.process = nil; h.downlink != nil {
+			h.downlink.Clear()
+		}
 		w.topologyChanged()
 	}
 }

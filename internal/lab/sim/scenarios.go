@@ -32,6 +32,7 @@ var Scenarios = []Scenario{
 	{"outages", 15, longOutage, stagedOutage},
 	{"aggregators", 10, manyRows, lyingAggregators},
 	{"narrow-link", 15, withUsualWindow, narrowLink},
+	{"narrow-downlinks", 5, withUsualWindow, narrowDownlinks},
 	{"bls", 1, withBLS, everything},
 	{"thirty", 2, thirty, everything},
 	{"shards", 12, cuttable, sharded},

@@ -58,13 +58,19 @@ func (h *timed) pay(count int) (bytes int) {
 	entries := make([]ledger.Entry, count)
 	for i := range entries {
 		entries[i] = h.transfer(h.payer.processor)
+	}
+	return h.submit(entries)
+}
+
+func (h *timed) submit(entries []ledger.Entry) (bytes int) {
+	for i := range entries {
 		bytes += len(entries[i].Append(nil))
 	}
 	h.numbers++
 	if err := h.payer.writer.Submit(uint64(h.numbers), entries); err != nil {
 		h.fail("%v", err)
 	}
-	h.payer.waiting += count
+	h.payer.waiting += len(entries)
 	h.payer.process.stir()
 	return bytes
 }

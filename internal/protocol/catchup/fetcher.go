@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -39,6 +40,7 @@ type task struct {
 	// accept checks and uses an answer. If it is not done, the task is asked for again.
 	accept func(m wire.Message) (done bool, err error)
 
+	race     inflow.Race // of its attempts
 	done     bool
 	failures int
 }
@@ -111,9 +113,8 @@ func (f *fetcher) scout(now time.Time) {
 	if !f.sources.mayExplore(now, r.config.Timing.Seal) {
 		r.wake(f.sources.explored.Add(r.config.Timing.Seal))
 	} else if peer := f.sources.pick(now, false, true); peer != nil {
-		f.attempts = append(f.attempts, &attempt{
-			task: wanted, number: r.ask(peer.id, wanted.request), source: peer, sent: now, prepaid: f.meter.prepay(), overdue: true, scout: true,
-		})
+		a := f.attempt(now, wanted, peer)
+		a.overdue, a.scout = true, true
 		r.wake(now.Add(r.config.Timing.Seal))
 	}
 }
@@ -142,10 +143,26 @@ func (f *fetcher) step(now time.Time, pace int) {
 			}
 			return
 		}
-		f.attempts = append(f.attempts, &attempt{task: t, number: r.ask(peer.id, t.request), source: peer, sent: now, prepaid: f.meter.prepay()})
+		f.attempt(now, t, peer)
 		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
 		r.wake(now.Add(f.patience()))
 	}
+}
+
+func (f *fetcher) attempt(now time.Time, t *task, peer *source) *attempt {
+	a := &attempt{task: t, number: f.replica.ask(peer.id, t.request), source: peer, sent: now, prepaid: f.meter.prepay()}
+	t.race.Enter(f.replica.config.Link, now, peer.id, a.number)
+	f.attempts = append(f.attempts, a)
+	return a
+}
+
+// arriving reports whether an answer to a task is on its way, so that nobody else is to be asked yet.
+func (f *fetcher) arriving(now time.Time, t *task) bool {
+	until, held := t.race.Holds(now)
+	if held {
+		f.replica.wake(until)
+	}
+	return held
 }
 
 func (f *fetcher) hasWork() bool {
@@ -159,7 +176,7 @@ func (f *fetcher) hasWork() bool {
 func (f *fetcher) expire(now time.Time) (waiting int) {
 	patience, surplus := f.patience(), len(f.attempts)-f.window-maxOverdue
 	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
-		if !a.overdue && now.Sub(a.sent) >= patience {
+		if !a.overdue && now.Sub(a.sent) >= patience && !f.arriving(now, a.task) {
 			if f.fail(now, a); len(f.queue) == 1 && !a.task.done {
 				f.queue = append(f.queue, a.task) // nothing else needs the window, so ask two
 			}
@@ -171,10 +188,14 @@ func (f *fetcher) expire(now time.Time) (waiting int) {
 		}
 		switch {
 		case !a.overdue:
-			waiting++
-			f.replica.wake(a.sent.Add(patience))
+			if waiting++; now.Sub(a.sent) < patience {
+				f.replica.wake(a.sent.Add(patience))
+			}
+		case slices.Contains(a.task.race.Leaders(now), a.source.id) && surplus <= 0:
+			f.replica.wake(now.Add(patience))
 		case surplus > 0 || now.Sub(a.sent) >= limit:
 			a.source.busy, surplus = a.source.busy-1, surplus-1
+			a.task.race.Forgo(a.source.id, a.number)
 			return true
 		default:
 			f.replica.wake(a.sent.Add(limit))
@@ -201,7 +222,10 @@ func (f *fetcher) fail(now time.Time, a *attempt) {
 	}
 }
 
-func (f *fetcher) close(t *task) { t.done, f.open = true, f.open-1 }
+func (f *fetcher) close(t *task) {
+	t.done, f.open = true, f.open-1
+	t.race.End()
+}
 
 func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64, m wire.Message) {
 	i := slices.IndexFunc(f.attempts, func(a *attempt) bool { return a.number == request && a.source.id == from })
@@ -210,6 +234,7 @@ func (f *fetcher) receive(now time.Time, from ledger.ValidatorID, request uint64
 	}
 	a := f.attempts[i]
 	f.attempts = slices.Delete(f.attempts, i, i+1)
+	a.task.race.Leave(from, request)
 	if a.source.busy--; a.task.done {
 		return
 	}
@@ -247,6 +272,7 @@ func (f *fetcher) unreachable(now time.Time, peer ledger.ValidatorID) {
 			return false
 		}
 		a.source.busy--
+		a.task.race.Lose(peer)
 		f.fail(now, a)
 		return true
 	})

@@ -23,9 +23,7 @@ func ServeReceipt(disk Disk, from wire.Peer, m *wire.GetReceipt, block *proof.Pr
 		if err != nil {
 			return nil, err
 		}
-		tip := UpdateFor(proof.NewProver(before), processor, false)
-		tip.Slots = nil
-		updates = append(updates, tip)
+		updates = append(updates, tipOf(before, processor))
 	}
 	return &wire.Updates{Request: m.Request, Updates: append(updates, UpdateFor(block, processor, true))}, nil
 }

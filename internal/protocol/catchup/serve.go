@@ -148,11 +148,23 @@ func readUpdates(disk Disk, m *wire.GetUpdates) (*wire.Updates, error) {
 		} else if err != nil {
 			break
 		}
-		update := UpdateFor(proof.NewProver(block), m.Processor, true)
+		var update *proof.Update
+		if i == 0 && m.From > 1 { // no tip comes before the first block
+			update = tipOf(block, m.Processor)
+		} else {
+			update = UpdateFor(proof.NewProver(block), m.Processor, true)
+		}
 		answer.Updates = append(answer.Updates, update)
 		read, size = read+BlockSize(block), size+update.Size()
 	}
 	return answer, nil
+}
+
+// tipOf returns an update without its news. Two whole ones may not fit in an answer.
+func tipOf(block *proof.Block, processor ledger.ProcessorID) *proof.Update {
+	tip := UpdateFor(proof.NewProver(block), processor, false)
+	tip.Slots = nil
+	return tip
 }
 
 // UpdateFor returns the update to send to a processor. From protocol 4 on, one that had not joined gets the blank tip, and nobody else's.

@@ -189,6 +189,7 @@ func (p *past) world(t *testing.T, height uint64, config catchup.Config) *world 
 func (w *world) start(config catchup.Config, state *chain.State) {
 	config.Config = validator.Config{
 		Identity: w.Identities[0], Scheme: w.Scheme, Timing: validator.DefaultTiming(0), Nonce: ledger.Nonce{byte(len(w.puppets))},
+		Link: config.Link,
 	}
 	w.deliveries, w.deadline = nil, w.now
 	w.replica = catchup.NewWith(w.now, config, slowDisk{w.disk, &w.backlog}, state, w.disk.Live(),

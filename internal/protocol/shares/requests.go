@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -41,14 +42,13 @@ func (n shardName) fits(data []byte) bool {
 // request outlives its gathering, since its answer may still fill the link.
 type request struct {
 	shardName
-	to                   ledger.ValidatorID
-	sent, looked, lateAt time.Time
-	arrived              uint64 // as Config.Arrived last said
-	credit               uint64 // how many more bytes can put off lateAt
-	answered             bool
+	inflow.Flow
+	to       ledger.ValidatorID
+	sent     time.Time
+	answered bool
 }
 
-func (r *request) timely(now time.Time) bool { return !r.answered && now.Before(r.lateAt) }
+func (r *request) timely(now time.Time) bool { return !r.answered && now.Before(r.LateAt) }
 
 func atPace(bytes, pace int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(pace)
@@ -68,8 +68,8 @@ func (k *Keeper) ask(now time.Time, to ledger.ValidatorID, name shardName) *requ
 		wait /= 8
 	}
 	r := &request{
-		shardName: name, to: to, sent: now, looked: now, lateAt: now.Add(wait + atPace(name.size, askPace)),
-		arrived: k.Arrived(to), credit: 2 * uint64(name.size),
+		shardName: name, to: to, sent: now,
+		Flow: inflow.Flow{Looked: now, LateAt: now.Add(wait + atPace(name.size, askPace)), Arrived: k.Arrived(to), Credit: 2 * uint64(name.size)},
 	}
 	m := &wire.GetShard{Request: k.random.Uint64(), Volume: k.series | name.volume, Index: uint16(name.index)}
 	if k.requests[m.Request] = r; to == k.Self {
@@ -79,7 +79,7 @@ func (k *Keeper) ask(now time.Time, to ledger.ValidatorID, name shardName) *requ
 		k.asked += name.size
 		k.send(to, m)
 	}
-	k.wake(r.lateAt)
+	k.wake(r.LateAt)
 	return r
 }
 
@@ -89,29 +89,19 @@ func (k *Keeper) hasRoom(size int) bool { return size == 0 || k.asked == 0 || k.
 func (k *Keeper) watchRequests(now time.Time) {
 	k.asked = 0
 	for number, r := range k.requests {
-		wasTimely := r.timely(r.looked)
-		r.advance(now, k.Arrived(r.to), k.maxPatience())
+		wasTimely := r.timely(r.Looked)
+		r.Advance(now, k.Arrived(r.to), inflow.Pace{Bytes: minPace, Silence: k.maxPatience()})
 		switch {
 		case r.timely(now):
-			if k.wake(r.lateAt); r.to != k.Self {
+			if k.wake(r.LateAt); r.to != k.Self {
 				k.asked += r.size
 			}
 		case wasTimely:
 			k.rate(r.to, failed)
-		case now.Sub(r.lateAt) > requestLife:
+		case now.Sub(r.LateAt) > requestLife:
 			delete(k.requests, number)
 		}
 	}
-}
-
-// advance lets no source save up for more than a short silence.
-func (r *request) advance(now time.Time, arrived uint64, silence time.Duration) {
-	if more := min(arrived-r.arrived, r.credit); more > 0 {
-		left := r.lateAt.Sub(now)
-		earned := max(left, r.looked.Sub(now)) + atPace(int(more), minPace)
-		r.lateAt, r.credit = now.Add(max(left, min(earned, silence))), r.credit-more
-	}
-	r.arrived, r.looked = arrived, now
 }
 
 func (k *Keeper) rate(id ledger.ValidatorID, cost time.Duration) {
@@ -149,9 +139,9 @@ func (k *Keeper) receiveShard(now time.Time, from ledger.ValidatorID, m *wire.Sh
 // Unreachable gives up at once on what a validator has been asked.
 func (k *Keeper) Unreachable(id ledger.ValidatorID) {
 	for _, r := range k.requests {
-		if r.to == id && r.timely(r.looked) {
+		if r.to == id && r.timely(r.Looked) {
 			k.rate(id, failed)
-			r.lateAt, r.arrived = r.looked, k.Arrived(id)
+			r.LateAt, r.Arrived = r.Looked, k.Arrived(id)
 		}
 	}
 }

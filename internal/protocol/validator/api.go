@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -29,6 +30,8 @@ type Config struct {
 	Noted *ledger.Roster
 	// NotedSince, unless it is zero, is a header of the true log, after which only Noted and later rosters have sealed any.
 	NotedSince proof.Mark
+	// Link shows the answers that are on their way. It is nil if messages come in one piece.
+	Link inflow.Link
 	// Cores executes large batches. It is nil on a single thread.
 	Cores ledger.Cores
 	// Pace, if not nil, returns how many bytes of missed blocks it may replay in a second.

@@ -20,14 +20,14 @@ func TestAReplayAsksEachSilentSourceOnlyOnce(t *testing.T) {
 		r.members[other].liar = true // so that answers can be cut short, as those of a busy log are
 	}
 	unanswered := 0
-	r.lie = func(from, _ ledger.ValidatorID, m wire.Message) wire.Message {
+	r.lie = func(from, to ledger.ValidatorID, m wire.Message) wire.Message {
 		answer, ok := m.(*wire.Blocks)
 		switch {
 		case !ok:
 			return m
 		case !slices.Contains(silent, from):
 			return &wire.Blocks{Request: answer.Request, Height: answer.Height, Blocks: answer.Blocks[:min(len(answer.Blocks), 1)]}
-		case len(r.members[id].blocks) > 0:
+		case to == id && len(r.members[id].blocks) > 0:
 			unanswered++
 		}
 		return nil

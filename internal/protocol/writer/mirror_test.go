@@ -227,3 +227,23 @@ func TestBalancesAreReadThroughAShortStallAndWaitOutALongOne(t *testing.T) {
 		t.Fatalf("got %+v, %v after the stall", got, w.now.Sub(began))
 	}
 }
+
+// They say so while they are still writing the manifest. The fourth is frozen.
+func TestValidatorsThatOnceLackedAThingAreAskedAgain(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Size: 4, EpochRounds: 100})
+	u := w.start()
+	w.until("there is a checkpoint", func() bool { return w.past.manifest != nil })
+	w.run(5 * round)
+	written := w.now.Add(9 * time.Second)
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if request, _ := wire.Answers(wire.Append(nil, m)); from == 3 {
+			return nil
+		} else if request != 0 && w.now.Before(written) {
+			return &wire.Refusal{Request: request, Reason: wire.Gone}
+		}
+		return m
+	}
+	if u.reply(u.balances(0, "0:1")); w.now.Sub(written) > 10*time.Second {
+		t.Errorf("a balance came %v after it could have", w.now.Sub(written))
+	}
+}

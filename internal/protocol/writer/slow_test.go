@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/send"
@@ -115,29 +114,4 @@ func TestSourcesThatAreAllSlowAreGivenTheTimeThatTheyNeed(t *testing.T) {
 	if took := w.until("it is logged", func() bool { return results[0].Status == Committed }); took > 8*u.env.Unit {
 		t.Errorf("once the fleet is quick again, silent sources cost %v", took)
 	}
-}
-
-// Each copy of two large updates takes 3 s on the Writer's link, and all else waits behind it. From two sources, that is 12 s.
-func TestLargeUpdatesComeThroughANarrowLink(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Committees: 1, Size: 4})
-	u := w.start()
-	u.commit(pay(1, 1))
-	large, free := w.State.Height()+1, w.now
-	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
-		if free.Before(w.now) {
-			free = w.now
-		}
-		if update, is := m.(*wire.Update); is && (update.Header.Height == large || update.Header.Height == large+1) {
-			free = free.Add(3 * time.Second)
-		}
-		w.mail = append(w.mail, letter{free, from, u, m})
-		return nil
-	}
-	u.submit(pay(2, 1))
-	w.run(25 * time.Second)
-	results := u.submit(pay(3, 1))
-	w.run(5 * time.Second)
-	t.Run("in 30 s", func(t *testing.T) {
-		expected.Require(t, results[0].Status == Committed, "the payment is %v, and %v of copies wait on the link", results[0].Status, free.Sub(w.now))
-	})
 }

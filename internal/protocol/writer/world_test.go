@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testlink"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -55,6 +56,7 @@ type world struct {
 	// elsewhere, if not nil, gives the world whose log a validator serves. A twin is given every nonce that this one is.
 	elsewhere func(ledger.ValidatorID) *world
 	twin      *world
+	link      *testlink.Link // nil if it is wide
 }
 
 type booking struct {
@@ -160,6 +162,9 @@ func (w *world) tick() {
 	w.now, w.Start = w.now.Add(tick), w.Start.Add(w.drag)
 	for !w.stalled && w.State.Epoch().Round < w.dueRound() {
 		w.sealRound()
+	}
+	if w.link != nil {
+		w.link.Carry(tick)
 	}
 	w.mail = slices.DeleteFunc(w.mail, func(l letter) bool {
 		if l.at.After(w.now) {

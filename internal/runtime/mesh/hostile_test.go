@@ -221,7 +221,7 @@ func FuzzReader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, b := new(conn), &budget{limit: arrivingBytes}
 		c.owed.Store(1)
-		r := reader{conn: c, in: bytes.NewReader(data), records: new(records), budget: b, asked: b, arrived: &new(link).arrived, limits: limits{prompt: 1 << 20, bulk: 2 << 20, onlyAsked: true}}
+		r := reader{conn: c, in: bytes.NewReader(data), records: new(records), budget: b, asked: b, progress: new(link).progress, limits: limits{prompt: 1 << 20, bulk: 2 << 20, onlyAsked: true}}
 		delivered := 0
 		_ = r.run(func(frame []byte) error {
 			delivered += lengthBytes + len(frame)

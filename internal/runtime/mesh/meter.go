@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Direction is In or Out.
@@ -51,16 +50,6 @@ func (m *meter) count(message wire.Message, direction Direction, bytes int) {
 	defer m.mu.Unlock()
 	t := m.traffic[flow]
 	m.traffic[flow] = Traffic{t.Messages + 1, t.Bytes + uint64(bytes)}
-}
-
-// Arrived counts the bytes of bulk answers that have come from a validator, those of an unfinished one included.
-func (m *Mesh) Arrived(id ledger.ValidatorID) uint64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if l := m.links[wire.ToValidator(id)]; l != nil {
-		return l.arrived.Load()
-	}
-	return 0
 }
 
 // Stats returns the mesh's counters and gauges.

@@ -235,7 +235,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 		Outdated: n.stop,
 	})
 	c := validator.Config{
-		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS,
+		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS, Link: n.mesh,
 		Timing: n.setup.Timing, TrustJournal: n.options.TrustJournal, Noted: trust.Roster, NotedSince: trust.Since, Cores: cores.IfSeveral(),
 	}
 	rand.Read(c.Nonce[:])

@@ -87,14 +87,18 @@ func (n *Network) fetchChunks(ctx context.Context, m *chain.Manifest, draft *che
 // fetchChecked asks a server, and then others at random, until an answer is good. It leaves in server the one that gave it.
 func fetchChecked[M wire.Message](ctx context.Context, n *Network, server *contact, request func(uint64) wire.Message, good func(M) bool) (M, error) {
 	var answer M
+	var most leeway
 	for began, err := time.Now(), ErrNoLink; ; {
 		if *server != (contact{}) {
 			c, l := n.newCall(*server, 0, 0)
 			l.pool.Send(request(c.Request), server.id)
-			if answer, err = wait[M](ctx, n, c, answerWait+time.Since(began)/4); err == nil && good(answer) {
+			asked := time.Now()
+			if answer, err = wait[M](ctx, n, c, answerWait+time.Since(began)/4, most); err == nil && good(answer) {
 				return answer, nil
 			} else if err == nil {
 				err = fmt.Errorf("%s: its answer is not what is sealed", *server)
+			} else if most.note(err, time.Since(asked)) {
+				began = time.Now()
 			}
 			if err := sleep(ctx, pollEvery); err != nil {
 				return answer, err

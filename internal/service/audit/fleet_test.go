@@ -52,13 +52,18 @@ func notCurrent(request wire.Message) (wire.Message, time.Duration) {
 
 // fleet runs every validator over real connections. Each answers by its reply, and the last reply is also that of the rest.
 func fleet(t *testing.T, s *testnet.Sealer, replies ...reply) *audit.Network {
+	return fleetBehind(t, s, func(address string) string { return address }, replies...)
+}
+
+// fleetBehind is fleet with a proxy for each validator.
+func fleetBehind(t *testing.T, s *testnet.Sealer, proxy func(address string) string, replies ...reply) *audit.Network {
 	addresses := map[ledger.ValidatorID]string{}
 	for id, identity := range s.Network.Identities {
 		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		addresses[ledger.ValidatorID(id)] = listener.Addr().String()
+		addresses[ledger.ValidatorID(id)] = proxy(listener.Addr().String())
 		answer := replies[min(id, len(replies)-1)]
 		var m *mesh.Mesh
 		m = mesh.New(mesh.Options{
@@ -68,7 +73,9 @@ func fleet(t *testing.T, s *testnet.Sealer, replies ...reply) *audit.Network {
 				select {
 				case <-t.Context().Done():
 				case <-time.After(delay):
-					if message != nil {
+					if _, bulk := message.(*wire.Blocks); bulk {
+						_ = m.Stream(t.Context(), from, message)
+					} else if message != nil {
 						m.Send(wire.Envelope{To: from, Message: message})
 					}
 				}

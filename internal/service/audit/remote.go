@@ -18,12 +18,14 @@ import (
 
 const (
 	pollEvery   = 100 * time.Millisecond
-	lagWait     = 2 * time.Second // before leaving a validator that has no next block
-	answerWait  = 4 * time.Second // for an answer; it doubles whenever that is not enough
-	turnWait    = 3 * time.Second // for the blocks of one turn, in all
-	inFlight    = 3               // requests to one validator
-	firstBlocks = 8               // in a request, until answers show how many fit
-	blockToll   = 32 << 10        // what a block counts for in a turn, beside its bytes
+	lagWait     = 2 * time.Second        // before leaving a validator that has no next block
+	answerWait  = 4 * time.Second        // for an answer; it doubles whenever that is not enough
+	trialWait   = 500 * time.Millisecond // the least for an answer, while another validator is known to serve
+	turnWait    = 3 * time.Second        // for the blocks of one turn, in all
+	maxTrials   = 8                      // that are so short, for one block
+	inFlight    = 3                      // requests to one validator
+	firstBlocks = 8                      // in a request, until answers show how many fit
+	blockToll   = 32 << 10               // what a block counts for in a turn, beside its bytes
 )
 
 var errBehind = errors.New("it has no such block yet")
@@ -49,6 +51,9 @@ type remote struct {
 	count   uint32          // blocks in a request
 	claimed uint64          // the current validator's height
 	slow    map[contact]int // doublings of answerWait
+	leeway  leeway
+	server  contact // who gave the last blocks
+	hurried bool    // the current validator has only trialWait, since the server may still serve
 
 	blocks []*proof.Block // fetched and not yet taken, from height on
 	height uint64
@@ -157,10 +162,15 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 	began, arrived := time.Now(), time.Now()
 	pruned, lacking := map[contact]bool{}, map[contact]bool{}
 	var silent []contact
-	for asked := time.Now(); ; {
+	for asked, trials := time.Now(), 0; ; {
 		r.endTurnIfDue()
+		r.hurried = r.server != (contact{}) && r.server != r.current && !r.rejected[r.server] && trials < maxTrials
 		err := r.fetch(ctx, height)
+		if (err == nil || !r.hurried) && r.leeway.note(err, time.Since(asked)) {
+			began = time.Now()
+		}
 		r.waited, asked = r.waited+time.Since(asked), time.Now()
+		r.noteServer(err)
 		if err == nil || ctx.Err() != nil {
 			for _, c := range silent { // the time in which one has served is enough for the others
 				r.slow[c] = min(r.slow[c], r.slow[r.current])
@@ -194,10 +204,13 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 			return io.EOF
 		case waited > r.network.Patience:
 			return fmt.Errorf("%w: block %d: %w", ErrUnavailable, height, err)
-		case errors.Is(err, errNoAnswer):
+		case errors.Is(err, errNoAnswer) && !r.hurried:
 			r.slow[r.current], silent = min(r.slow[r.current]+1, 3), append(silent, r.current)
 		}
-		if !behind || exists || time.Since(arrived) > lagWait {
+		if r.hurried && !behind {
+			r.left[r.current], trials = true, trials+1
+			r.turnTo(r.server)
+		} else if !behind || exists || time.Since(arrived) > lagWait {
 			r.moveOn()
 			arrived = time.Now()
 		}
@@ -205,6 +218,21 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 			return err
 		}
 	}
+}
+
+func (r *remote) noteServer(outcome error) {
+	if outcome == nil {
+		r.server = r.current
+	} else if r.server == r.current && !errors.Is(outcome, errBehind) {
+		r.server = contact{}
+	}
+}
+
+func (r *remote) timeout() time.Duration {
+	if r.hurried {
+		return max(trialWait, min(time.Duration(r.leeway), answerWait))
+	}
+	return answerWait << r.slow[r.current]
 }
 
 // fetch waits for the answer that starts at a height, and keeps later requests in flight.
@@ -229,7 +257,7 @@ func (r *remote) fetch(ctx context.Context, height uint64) error {
 	}
 	c := r.calls[0]
 	r.calls = r.calls[1:]
-	answer, err := wait[*wire.Blocks](ctx, r.network, c, answerWait<<r.slow[r.current])
+	answer, err := wait[*wire.Blocks](ctx, r.network, c, r.timeout(), r.leeway)
 	if err != nil {
 		return err
 	}

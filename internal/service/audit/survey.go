@@ -139,13 +139,13 @@ func (n *Network) gather(ctx context.Context) (map[canon.Hash][]claim, error) {
 // hear returns a validator's Routes, and the height of the last block that it holds. One that has not reached the present gives
 // Unknown in its Routes, so it is no witness of the log's end. Its blocks still show how far the log goes, and under which roster.
 func (n *Network) hear(ctx context.Context, from contact) (*wire.Routes, uint64, error) {
-	routes, err := wait[*wire.Routes](ctx, n, n.askRoutes(from), answerWait)
+	routes, err := wait[*wire.Routes](ctx, n, n.askRoutes(from), answerWait, 0)
 	if err != nil {
 		return nil, 0, err
 	} else if routes.Height != Unknown {
 		return routes, routes.Height, nil
 	}
-	held, err := wait[*wire.Blocks](ctx, n, n.ask(from, 1, 0), answerWait)
+	held, err := wait[*wire.Blocks](ctx, n, n.ask(from, 1, 0), answerWait, 0)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -183,6 +183,7 @@ func (n *Network) noteClaim(by contact, routes *wire.Routes, held uint64, earlie
 // honest validators send few blocks, and any number of silent liars cost few timeouts. It returns why one of them failed, if any did.
 func (n *Network) prove(ctx context.Context, claims []claim) (failure error) {
 	rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+	unfinished := make(chan claim, len(claims))
 	for size := firstProofs; len(claims) > 0 && ctx.Err() == nil; size *= 2 {
 		n.mu.Lock()
 		best := n.heads[claims[0].roster.Hash]
@@ -191,15 +192,27 @@ func (n *Network) prove(ctx context.Context, claims []claim) (failure error) {
 		wave := claims[:min(size, len(claims))]
 		var asking errgroup.Group
 		for _, c := range wave {
-			asking.Go(func() error { return n.proveOne(ctx, c) })
+			asking.Go(func() error {
+				err := n.proveOne(ctx, c, 0)
+				if errors.Is(err, errUnfinished) {
+					unfinished <- c
+				}
+				return err
+			})
 		}
 		failure, claims = cmp.Or(asking.Wait(), failure), claims[len(wave):]
+	}
+	// A narrow link may bring a large block from only one at a time.
+	for most := 4 * answerWait; len(unfinished) > 0; most = min(4*most, maxLeeway) {
+		if leading, _ := n.provedHeads(); leading != nil || n.proveOne(ctx, <-unfinished, leeway(most)) == nil {
+			break
+		}
 	}
 	return failure
 }
 
-func (n *Network) proveOne(ctx context.Context, c claim) error {
-	answer, err := wait[*wire.Blocks](ctx, n, n.ask(c.by, c.height, 1), answerWait)
+func (n *Network) proveOne(ctx context.Context, c claim, most leeway) error {
+	answer, err := wait[*wire.Blocks](ctx, n, n.ask(c.by, c.height, 1), answerWait, most)
 	if err != nil {
 		return err
 	} else if len(answer.Blocks) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -35,6 +36,7 @@ type Request struct {
 	number  uint64
 	awaited []ledger.ValidatorID // who have been asked and have not answered
 	answers []Answer             // that have not been taken
+	race    inflow.Race
 }
 
 // Answer is what a validator said. The message is nil if the link broke instead, or the request was dropped.
@@ -57,6 +59,7 @@ func (r *Request) Hear(from ledger.ValidatorID, m wire.Message) {
 	i := slices.Index(r.awaited, from)
 	if i >= 0 {
 		r.awaited, r.answers = slices.Delete(r.awaited, i, i+1), append(r.answers, Answer{from, m})
+		r.race.Leave(from, r.number)
 	}
 }
 
@@ -70,6 +73,7 @@ func (r *Request) TakeAnswers() []Answer {
 // Open gives a request its number.
 func (f *Fetcher) Open(r *Request) {
 	f.last++
+	r.End()
 	r.number, r.awaited = f.last, nil
 }
 
@@ -78,8 +82,18 @@ func (f *Fetcher) Ask(r *Request, id ledger.ValidatorID, m wire.Message) {
 	if !r.Awaits(id) {
 		r.awaited = append(r.awaited, id)
 	}
+	r.race.Enter(f.env.Config.Link, f.env.Now, id, r.number)
 	f.env.Send(id, m)
 }
+
+// Arriving reports whether an answer is on its way, so that nobody else is to be asked yet.
+func (f *Fetcher) Arriving(r *Request) bool {
+	until, held := r.race.Holds(f.env.Now)
+	return held && !f.env.Await(until)
+}
+
+// End says that no further answer is wanted.
+func (r *Request) End() { r.race.End() }
 
 // Fetch asks one validator after another for something that proves itself, until one of them gives it.
 // Whoever has been asked may still answer after the next has been.
@@ -119,6 +133,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 		}
 		err := x.Accept(answer.Message)
 		if err == nil {
+			x.End()
 			return answer.From, true
 		}
 		f.env.Event("false_answer", "from validator %d: %v", answer.From, err)
@@ -128,7 +143,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	if x.Awaited() > 0 && (!x.Stuck() || slices.Contains(x.awaited, x.last)) {
 		wait = x.Patience * max(1<<min(x.asked/4, 3), f.env.Slowness)
 	}
-	if !f.env.Await(x.askedAt.Add(wait)) {
+	if !f.env.Await(x.askedAt.Add(wait)) || f.Arriving(&x.Request) {
 		return 0, false
 	}
 	to := f.peers.Pick(f.passedOver(x)...)
@@ -138,15 +153,21 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 			to = *x.First
 		}
 	}
+	if len(x.race.Leaders(f.env.Now)) == 0 { // a trial beside an answer that is arriving is no sign that nobody has it
+		x.asked++
+	}
 	f.Ask(&x.Request, to, x.Question(x.number))
-	x.asked, x.askedAt, x.last = x.asked+1, f.env.Now, to
+	x.askedAt, x.last = f.env.Now, to
 	f.env.WakeAfter(x.Patience)
 	return 0, false
 }
 
 // passedOver returns whom not to ask next. That includes the sources, since a large answer would hold up their updates. But it may be that
-// only they have it, or only one that could not be reached when it was asked.
+// only they have it, or only one that could not be reached when it was asked, or one that did not have it yet.
 func (f *Fetcher) passedOver(x *Fetch) []ledger.ValidatorID {
+	if x.asked%2 == 1 && x.asked >= len(f.peers.Roster().Fleet) {
+		return slices.Concat(x.lied, x.awaited)
+	}
 	failed := slices.Concat(x.lied, x.gone)
 	if all := slices.Concat(failed, f.sources.IDs(), x.awaited); !x.Stuck() && !f.isFleet(all) {
 		return all

@@ -84,7 +84,12 @@ func (rs *Reads) refuse(request uint64, err error) {
 
 // Cancel forgets a read.
 func (rs *Reads) Cancel(request uint64) {
-	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool { return r.request == request })
+	rs.open = slices.DeleteFunc(rs.open, func(r *read) bool {
+		if r.request == request && r.asking != nil {
+			r.asking.End()
+		}
+		return r.request == request
+	})
 }
 
 // Step fetches what the mirror lacks, and replies to the reads that can be answered.
