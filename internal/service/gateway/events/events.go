@@ -137,7 +137,8 @@ func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, keepAlive)
 	defer cancel()
 	if positions[0] == 0 {
-		return s.CheckReturn(ctx, &events[0])
+		_, err := s.CheckReturn(ctx, &events[0])
+		return err
 	}
 	_, err := s.FetchHold(ctx, positions)
 	return err
@@ -160,18 +161,23 @@ func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []
 func (s *Service) show(ctx context.Context, events []history.Event, visit func(*api.Event) error) (unsent []history.Event, err error) {
 	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
 	defer cancel()
+	payments := make([]uint64, len(events))
+	for i := range events {
+		payments[i] = events[i].Returns
+	}
 	var event api.Event
 	for i := range events {
 		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
 		if !found {
 			return events[i:], err
 		}
-		if err := s.CheckReturn(brief, &events[i]); err != nil && brief.Err() != nil {
+		unchecked, err := s.CheckReturn(brief, &events[i], payments[i+1:]...)
+		if err != nil && brief.Err() != nil {
 			return events[i:], nil
 		} else if err != nil {
 			return events[i:], err
 		}
-		event = s.EventOf(&events[i], &hold)
+		event = s.EventOf(&events[i], &view.Earlier{Hold: hold, Unchecked: unchecked})
 		if err := visit(&event); err != nil {
 			return events[i:], err
 		}

@@ -31,6 +31,8 @@ type Line struct {
 	Payment  Payment
 	// Incomplete says that only the position, the accounts and the amount of its hold are known.
 	Incomplete bool
+	// Unchecked is the position of the payment that it claims to give back, if that cannot be read any more.
+	Unchecked uint64
 }
 
 // Statement returns a page as a camt.053. The first page opens the period and the last closes it. Any other balance is
@@ -81,6 +83,8 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 	kind, note := p.Kind.String(), ""
 	if p.Returns != 0 {
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
+	} else if line.Unchecked != 0 {
+		kind, note = "unchecked", "Its sender says that it returns the payment at position "+strconv.FormatUint(line.Unchecked, 10)+", which every validator has pruned"
 	} else if line.Incomplete {
 		note = "The identifiers and details of this payment are older than the gateway's horizon, and no validator gives them"
 	}

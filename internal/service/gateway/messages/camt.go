@@ -63,11 +63,11 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	if err != nil {
 		return nil, err
 	}
-	holds, err := s.HoldsOf(ctx, page.Lines, func(e *history.Event) uint64 { return e.Hold.Position })
+	earlier, err := s.EarlierOf(ctx, page.Lines, func(e *history.Event) uint64 { return e.Hold.Position })
 	if err != nil {
 		return nil, err
 	}
-	if n := len(holds); n < len(page.Lines) {
+	if n := len(earlier); n < len(page.Lines) {
 		page.Lines, page.Through, page.More = page.Lines[:n], page.Lines[n-1].Position, true
 	}
 	end := min(cmp.Or(p.Before, p.LogTime+1)-1, p.LogTime) // the period's last moment, so a day closes on that day
@@ -90,7 +90,7 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 		if err := call.SearchEnded(overtime); err != nil {
 			return nil, err
 		}
-		line, err := s.entryOf(&page.Lines[i], &holds[i])
+		line, err := s.entryOf(&page.Lines[i], &earlier[i])
 		if err != nil {
 			return nil, err
 		}
@@ -192,11 +192,16 @@ func (s *Service) anchors(ctx context.Context, p view.Period) (available, setAsi
 }
 
 // entryOf takes the hold that a line ends, if it ends one.
-func (s *Service) entryOf(line *history.Line, hold *history.Event) (*iso20022.Line, error) {
-	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change}
+func (s *Service) entryOf(line *history.Line, earlier *view.Earlier) (*iso20022.Line, error) {
+	entry := &iso20022.Line{Position: line.Position, Time: line.Time, Change: line.Change, Unchecked: earlier.Unchecked}
 	transfer := &line.Event
 	if line.Hold.Position != 0 {
-		transfer = hold
+		transfer = &earlier.Hold
+	}
+	if transfer.Position == 0 { // no validator gives the hold
+		entry.Payment.Position, entry.Payment.From, entry.Payment.To = line.Hold.Position, line.Hold.From, line.Hold.To
+		entry.Payment.Amount, entry.Incomplete = line.Hold.Amount, true
+		return entry, nil
 	}
 	payment, err := s.paymentOf(transfer)
 	if err != nil {

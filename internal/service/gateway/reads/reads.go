@@ -59,8 +59,10 @@ func (s *Service) LookUp(ctx context.Context, in *keyInput) (*call.Answer[api.Lo
 		logged := ledger.Logged{Entry: entry, Position: result.Position, Outcome: result.Outcome}
 		overtime, _, cancel := s.Overtime(ctx)
 		defer cancel()
-		known = s.History.Await(overtime, result.Position) == nil && s.CheckReturn(overtime, &logged) == nil
-		entry = logged.Entry
+		if known = s.History.Await(overtime, result.Position) == nil; known {
+			unchecked, err := s.CheckReturn(overtime, &logged)
+			entry, known = logged.Entry, err == nil && unchecked == 0
+		}
 	}
 	if known {
 		found.Transfer, found.Entry = showEntry(&entry)

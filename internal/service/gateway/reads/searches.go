@@ -122,26 +122,36 @@ func (s *Service) paymentsOf(ctx context.Context, e *history.Event) ([]api.Payme
 		payment, err := s.showPayment(ctx, e)
 		return []api.Payment{payment}, err
 	}
-	hold, _, err := s.EventAt(ctx, e.Hold.Position)
+	hold, found, err := s.HoldAtHand(e.Hold.Position)
+	if !found && e.Hold.Position <= s.History.Floor() {
+		hold, err = s.FetchHold(ctx, []uint64{e.Hold.Position})
+	}
 	if err != nil || hold.Reference == e.Reference && hold.Position > s.History.Floor() {
 		return nil, err
 	}
-	err = cmp.Or(s.CheckReturn(ctx, &hold), s.CheckReturn(ctx, e))
-	return []api.Payment{{Status: api.Committed, Event: s.EventOf(&hold, &hold), End: new(s.EventOf(e, &hold))}}, err
+	end, err := s.show(ctx, e, &hold)
+	if err != nil || hold.Position == 0 { // the hold is lost, so its end stands for it
+		return []api.Payment{{Status: api.Committed, Event: end}}, err
+	}
+	start, err := s.show(ctx, &hold, &hold)
+	return []api.Payment{{Status: api.Committed, Event: start, End: &end}}, err
+}
+
+func (s *Service) show(ctx context.Context, e, hold *history.Event) (api.Event, error) {
+	unchecked, err := s.CheckReturn(ctx, e)
+	return s.EventOf(e, &view.Earlier{Hold: *hold, Unchecked: unchecked}), err
 }
 
 func (s *Service) showPayment(ctx context.Context, e *history.Event) (api.Payment, error) {
-	if err := s.CheckReturn(ctx, e); err != nil {
-		return api.Payment{}, err
-	}
-	payment := api.Payment{Status: api.Committed, Event: s.EventOf(e, e)}
-	if e.Outcome != ledger.Held {
-		return payment, nil
+	event, err := s.show(ctx, e, e)
+	payment := api.Payment{Status: api.Committed, Event: event}
+	if err != nil || e.Outcome != ledger.Held {
+		return payment, err
 	}
 	end, _, err := s.End(ctx, e.Position, 0)
 	if end.Position != 0 {
-		err = s.CheckReturn(ctx, &end)
-		payment.End = new(s.EventOf(&end, e))
+		event, err = s.show(ctx, &end, e)
+		payment.End = &event
 	}
 	return payment, err
 }

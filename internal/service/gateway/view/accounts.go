@@ -62,7 +62,7 @@ func (v *View) anchors(ctx context.Context, indexes ...uint32) (anchors []histor
 	return anchors, nil
 }
 
-// ShowLines shows some lines, which are complete up to a position. As with HoldsOf, it may get only to an earlier position.
+// ShowLines shows some lines, which are complete up to a position. As with EarlierOf, it may get only to an earlier position.
 func (v *View) ShowLines(ctx context.Context, lines []history.AccountLine, through uint64) ([]api.AccountLine, uint64, error) {
 	events := make([]history.Line, 0, len(lines))
 	for i := range lines {
@@ -70,16 +70,16 @@ func (v *View) ShowLines(ctx context.Context, lines []history.AccountLine, throu
 			events = append(events, lines[i].Line)
 		}
 	}
-	holds, err := v.HoldsOf(ctx, events, LendingHold)
+	earlier, err := v.EarlierOf(ctx, events, LendingHold)
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(holds) < len(events) {
-		through = events[len(holds)-1].Position
+	if len(earlier) < len(events) {
+		through = events[len(earlier)-1].Position
 	}
 	shown := make([]api.AccountLine, 0, len(lines))
-	for i := range holds {
-		for event := v.EventOf(&events[i].Event, &holds[i]); len(lines) > 0 && lines[0].Position == event.Position; lines = lines[1:] {
+	for i := range earlier {
+		for event := v.EventOf(&events[i].Event, &earlier[i]); len(lines) > 0 && lines[0].Position == event.Position; lines = lines[1:] {
 			shown = append(shown, api.AccountLine{
 				Account: ledger.Account{Processor: v.Processor, Index: lines[0].Account},
 				Line:    api.Line{Event: event, Change: lines[0].Change, Balance: lines[0].Balance},

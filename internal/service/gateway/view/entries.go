@@ -35,13 +35,20 @@ func (v *View) Contents(ctx context.Context, result client.Result) (entry ledger
 	return entry, err == nil
 }
 
-// EventOf decrypts the memo of an event that has passed CheckReturn, and shows it. It takes the hold that LendingHold names.
-func (v *View) EventOf(e, hold *history.Event) api.Event {
+// Earlier is what is known of the entries to which an event refers.
+type Earlier struct {
+	Hold      history.Event // that it ends; zero if that is lost, or not needed
+	Unchecked uint64        // from CheckReturn
+}
+
+// EventOf decrypts the memo of an event that has passed CheckReturn, and shows it. It needs the hold that LendingHold names.
+func (v *View) EventOf(e *history.Event, earlier *Earlier) api.Event {
+	hold := &earlier.Hold
 	v.Client.OpenMemo(e)
 	event := api.Event{
 		Position: e.Position, Time: call.TimeOf(e.Time), Kind: e.Kind, Key: e.Key, From: e.From, To: e.To, Amount: e.Amount,
 		Outcome: e.Outcome, Reference: cmp.Or(e.Reference, hold.Reference), HoldUntil: call.TimeOf(e.HoldUntil), Returns: e.Returns,
-		Memo: e.Memo, RawMemo: e.RawMemo,
+		Memo: e.Memo, RawMemo: e.RawMemo, UncheckedReturns: earlier.Unchecked, ReferenceUnknown: LendingHold(e) != 0 && hold.Position == 0,
 	}
 	if e.EndsHold() {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Settled(&e.Entry), e.Hold.Position

@@ -1,9 +1,11 @@
 package view
 
 import (
-	"cmp"
 	"context"
+	"errors"
 
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 )
 
@@ -18,55 +20,74 @@ func LendingHold(e *history.Event) uint64 {
 	return e.Hold.Position
 }
 
-// HoldAtHand returns the hold at a position unless validators must be asked. Position zero gives the zero event.
+// HoldAtHand returns the hold at a position unless validators must be asked. Position zero gives the zero event, and so does a lost hold.
 func (v *View) HoldAtHand(position uint64) (hold history.Event, found bool, err error) {
 	if position == 0 {
 		return hold, true, nil
 	}
 	if hold, found, err = v.History.Event(position); !found && err == nil {
 		hold, found = v.Client.EntryAtHand(position)
+		found = found || v.lost.has(position)
 	}
 	return hold, found, err
 }
 
 // FetchHold asks validators for the hold at the first position, and has them begin on those of the rest that the history lacks.
 func (v *View) FetchHold(ctx context.Context, positions []uint64) (history.Event, error) {
-	var next []uint64
-	floor := v.History.Floor()
-	for _, position := range positions[1:] {
-		if position != 0 && position <= floor {
-			next = append(next, position)
+	position, next := positions[0], v.forgottenOf(positions[1:])
+	return v.lost.fetch(ctx, position, v.MaxLag(), func(ctx context.Context) (history.Event, error) {
+		hold, err := v.Client.EntryAt(ctx, position, next...)
+		if errors.Is(err, client.ErrUnavailable) {
+			brief, cancel := context.WithTimeout(ctx, v.MaxLag())
+			defer cancel()
+			if v.CatchUp(brief) != nil { // then the fault may well be here
+				return hold, api.Problemf(api.Unavailable, "%v; ask again, or ask another gateway", err)
+			}
 		}
-	}
-	return v.Client.EntryAt(ctx, positions[0], next...)
+		return hold, err
+	})
 }
 
-// HoldsOf checks the returns among some lines, and returns the hold that each needs. If one takes too long, it returns those before it, and the
+// forgottenOf returns those of some positions that are older than the history, apart from zero.
+func (v *View) forgottenOf(positions []uint64) (old []uint64) {
+	floor := v.History.Floor()
+	for _, position := range positions {
+		if position != 0 && position <= floor {
+			old = append(old, position)
+		}
+	}
+	return old
+}
+
+// EarlierOf checks the returns among some lines, and finds the hold that each needs. If one takes too long, it returns those before it, and the
 // page must end there. Only a page that would get nowhere is an error.
-func (v *View) HoldsOf(ctx context.Context, lines []history.Line, needs func(*history.Event) uint64) ([]history.Event, error) {
-	positions, holds := make([]uint64, len(lines)), make([]history.Event, len(lines))
+func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*history.Event) uint64) ([]Earlier, error) {
+	holds, payments, earlier := make([]uint64, len(lines)), make([]uint64, len(lines)), make([]Earlier, len(lines))
 	for i := range lines {
-		positions[i] = needs(&lines[i].Event)
+		holds[i], payments[i] = needs(&lines[i].Event), lines[i].Returns
 	}
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
-	for i, position := range positions {
+	for i, position := range holds {
 		hold, found, err := v.HoldAtHand(position)
 		if err != nil {
 			return nil, err
 		}
 		if !found {
-			hold, err = v.FetchHold(ctx, positions[i:])
+			hold, err = v.FetchHold(ctx, holds[i:])
 		}
 		if err == nil {
-			err = cmp.Or(v.CheckReturn(overtime, &lines[i].Event), v.CheckReturn(overtime, &hold))
+			earlier[i].Unchecked, err = v.CheckReturn(overtime, &lines[i].Event, payments[i+1:]...)
+		}
+		if err == nil {
+			_, err = v.CheckReturn(overtime, &hold)
 		}
 		if err != nil && i > 0 {
-			return holds[:i], nil
+			return earlier[:i], nil
 		} else if err != nil {
 			return nil, err
 		}
-		holds[i] = hold
+		earlier[i].Hold = hold
 	}
-	return holds, nil
+	return earlier, nil
 }

@@ -138,16 +138,16 @@ func (v *View) Page(ctx context.Context, p Period, limit int) (api.Statement, er
 		AsOf: call.TimeOf(p.LogTime),
 	}
 	lines := slices.DeleteFunc(page.Lines, func(l history.Line) bool { return l.Position > p.Last })
-	holds, err := v.HoldsOf(ctx, lines, LendingHold)
+	earlier, err := v.EarlierOf(ctx, lines, LendingHold)
 	if err != nil {
 		return api.Statement{}, err
 	}
-	if len(holds) < len(lines) {
-		statement.NextAfter, statement.More = lines[len(holds)-1].Position, true
+	if len(earlier) < len(lines) {
+		statement.NextAfter, statement.More = lines[len(earlier)-1].Position, true
 	}
-	for i := range holds {
+	for i := range earlier {
 		line := &lines[i]
-		statement.Lines = append(statement.Lines, api.Line{Event: v.EventOf(&line.Event, &holds[i]), Change: line.Change, Balance: line.Balance})
+		statement.Lines = append(statement.Lines, api.Line{Event: v.EventOf(&line.Event, &earlier[i]), Change: line.Change, Balance: line.Balance})
 	}
 	return statement, nil
 }

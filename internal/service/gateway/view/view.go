@@ -29,6 +29,7 @@ type View struct {
 	History     *history.Store
 	Logger      *slog.Logger
 
+	lost        lostHolds
 	keyError    atomic.Pointer[error] // set while validators refuse the key
 	keyGood     keyGood
 	keyAccepted time.Time // only CheckKey uses it
