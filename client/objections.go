@@ -24,7 +24,34 @@ const (
 // endOfTime is a time at which no key is premature.
 var endOfTime = time.Unix(0, math.MaxInt64).Add(-time.Hour)
 
-// CheckDates returns the error, if any, that entries get for the dates in their keys. Until the log's clock is known, no date is too late.
+// Objection is the ErrInvalid of an entry whose key has no date, or one that is ahead.
+type Objection struct {
+	Index  int
+	Reason error
+}
+
+func (o *Objection) Error() string {
+	return fmt.Sprintf("%v: entry %d: %v", ErrInvalid, o.Index, o.Reason)
+}
+
+func (o *Objection) Unwrap() []error { return []error{ErrInvalid, o.Reason} }
+
+// Refusal returns the error, if any, with which CommitBy would refuse entries for what they are, and submits nothing. It is for
+// a caller that commits them in parts, or prepares first. It is nil for a retry of what is logged.
+func (c *Client) Refusal(ctx context.Context, deadline time.Time, entries ...ledger.Entry) error {
+	if err := c.checkDated(entries); err != nil {
+		return err
+	}
+	if err := c.object(ctx, deadline, entries); isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+func isRefusal(err error) bool { return errors.Is(err, ErrInvalid) || errors.Is(err, ErrOverloaded) }
+
+// CheckDates returns the error, if any, that new entries get for the dates in their keys. For any that may be retries, use Refusal.
+// Until the log's clock is known, no date is too late.
 func (c *Client) CheckDates(entries ...ledger.Entry) error {
 	now, known := c.LogTime()
 	if !known {
@@ -40,6 +67,16 @@ func (c *Client) checkDates(entries []ledger.Entry, now time.Time) error {
 	return writer.CheckDates(c.options.Index, entries, now.Add(skew))
 }
 
+// checkDated refuses a key that the client could not look up, since it has no date.
+func (c *Client) checkDated(entries []ledger.Entry) error {
+	for i := range entries {
+		if errors.Is(c.checkDates(entries[i:i+1], endOfTime), ErrUndatedKey) {
+			return &Objection{i, ErrUndatedKey}
+		}
+	}
+	return nil
+}
+
 // objection returns the first entry from an index on that has one, going by what the client has seen so far.
 func (c *Client) objection(entries []ledger.Entry, from int) (index int, err error) {
 	now, known := c.LogTime()
@@ -49,7 +86,7 @@ func (c *Client) objection(entries []ledger.Entry, from int) (index int, err err
 	for i := from; i < len(entries); i++ {
 		switch e := &entries[i]; {
 		case c.checkDates(entries[i:i+1], now) != nil:
-			return i, fmt.Errorf("%w: entry %d: %w", ErrInvalid, i, ErrFutureKey)
+			return i, &Objection{i, ErrFutureKey}
 		case e.Partial() && c.Roster().Protocol < ledger.Protocol4:
 			return i, fmt.Errorf("%w: entry %d accepts part of a hold, which needs the network to have protocol 4", ErrInvalid, i)
 		case hasText(e) && c.hasNoReader(e):

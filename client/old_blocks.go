@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -100,6 +101,9 @@ func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proo
 		if _, found := cutter.Cut(position); found {
 			return nil, cutter, nil
 		}
+		if c.past.foreign.has(position) {
+			return nil, nil, ErrForeignEntry
+		}
 		q, own := c.questions.begin(position, line, waits < maxWaits)
 		if own {
 			return c.ask(ctx, q, next)
@@ -116,6 +120,9 @@ func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proo
 func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Receipt, *proof.Cutter, error) {
 	defer c.questions.end(q)
 	reply, err := c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, q.position, q.line) })
+	if errors.Is(err, ErrForeignEntry) {
+		c.past.foreign.add(reply.Foreign)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

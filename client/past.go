@@ -46,6 +46,8 @@ type past struct {
 	asked, neighbours shelf
 	fetches           []*fetch
 	alone             bool // the last receipt was of a protocol that shows no neighbours
+
+	foreign foreign // it has its own lock
 }
 
 type fetch struct {
@@ -111,6 +113,8 @@ func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (
 	for range 3 { // a fetch on either side may turn out to be of another run
 		if l, found := c.EntryAtHand(position); found {
 			return l, nil
+		} else if c.past.foreign.has(position) {
+			break
 		}
 		f := c.fetchAhead(position, next)
 		if f == nil {
@@ -139,7 +143,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 		if len(p.fetches) == fetchesAtOnce {
 			break
 		}
-		if position == 0 || position > head || p.get(position) != nil || p.near(position) != nil {
+		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || p.near(position) != nil {
 			continue
 		}
 		f := &fetch{position: position, done: make(chan struct{})}

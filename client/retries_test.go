@@ -50,6 +50,13 @@ func testForgottenChain(p *processor) {
 	if r, err := whole.Return(p.ctx, first.Key, paid.Position, 300); r.Status != client.Conflict {
 		p.Errorf("its key with more than was paid got %+v and %v", r, err)
 	}
+	if r, err := whole.Return(p.ctx, first.Key, 1<<40, 10); r.Status != client.Conflict {
+		p.Errorf("its key with no payment got %+v and %v", r, err)
+	}
+	known := func(uint64) (ledger.Logged, bool) { return ledger.Logged{Entry: e, Position: paid.Position}, true }
+	if r, err := (client.Returns{Client: p.open(client.Options{}), Known: known}).Commit(p.ctx, paid.Return(first.Key, 300)); err != nil || r[0].Status != client.Conflict {
+		p.Errorf("at a client that has yet to learn the key, it got %+v and %v", r, err)
+	}
 	back := paid.Return(client.NewKey(), 20)
 	back.Linked, e.Key = true, keyIn(-2*time.Hour)
 	results, err := client.Returns{Client: p.open(client.Options{Horizon: time.Hour})}.Commit(p.ctx, back, e)
@@ -67,6 +74,14 @@ func testLoggedFutureKey(p *processor) {
 	}
 	if first, again := p.commit(p.open(client.Options{}), e)[0], p.commit(short, e)[0]; again != first {
 		p.Errorf("it got %+v and then %+v", first, again)
+	}
+	key, next := keyIn(time.Hour), keys.Generate()
+	first, err := p.open(client.Options{}).Rotate(p.ctx, key, next)
+	p.must(err)
+	short = p.open(client.Options{Key: next, Horizon: time.Hour})
+	p.must(short.Acquire(p.ctx))
+	if again, err := short.Rotate(p.ctx, key, next); again != first {
+		p.Errorf("a rotation got %+v, and then %+v and %v", first, again, err)
 	}
 }
 

@@ -184,3 +184,27 @@ func TestARecallWaitsWhileItsPaymentCannotBeRead(t *testing.T) {
 	err = short.Get(t.Context(), fmt.Sprintf("%s?wait=2m&after=%d", messages, sent[0].Position-1), new(any))
 	want(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), client.ErrUnavailable.Error()), true)
 }
+
+func TestLoggedKeysThatAreDatedAheadKeepTheirAnswersAtAHorizon(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	whole := callerOf(&n.Gateways[1])
+	rotate := func(c *api.Caller, key ledger.Key) (r api.Result) {
+		must(t, c.Post(t.Context(), "/v1/rotations?wait=2m", map[string]any{"key": key}, &r))
+		return r
+	}
+	rotated := rotate(whole, keyDated(time.Now().Add(time.Hour)))
+	short := callerOf(n.another(t, &n.Gateways[1], "--standby", "--horizon=1h"))
+	awaitPath(t, short, "/readyz")
+	back := transfer(0, "1:1", "0:1", 30)
+	back.Key, back.Returns = keyDated(time.Now().Add(time.Hour)), pay(t, callerOf(&n.Gateways[0]), transfer(1, "0:1", "1:1", 100))[0].Position
+	first := pay(t, whole, back)[0]
+	want(t, "the return's retry", pay(t, short, back)[0], first)
+	want(t, "the rotation's", rotate(short, rotated.Key).Position, rotated.Position)
+
+	fresh := back
+	fresh.Key = keyDated(time.Now().Add(time.Hour))
+	body, err := json.Marshal(api.Transfers{Transfers: []api.Transfer{back, fresh}})
+	must(t, err)
+	refused(t, short, "POST", "/v1/transfers?wait=2m", bytes.NewReader(body), api.FutureKey, "transfers[1].key")
+}

@@ -89,20 +89,27 @@ func (s *Service) awaitMessageTime(ctx context.Context, who *admission.Share, da
 	return await(ctx)
 }
 
+// smallBytes is more than a message of one transaction takes.
+const smallBytes = 32 << 10
+
 // parse reads a message in its token's turn. A large one takes a core for many milliseconds, and a token may have hundreds
-// under way, so each token gets only half of the cores. Time limits run from the turn, and not from the call.
+// under way, so each token gets only half of the cores. Small ones have a line of their own, so an instant payment waits for no file.
+// Time limits run from the turn, and not from the call.
 // A message that is refused may come with its error, for recallRefused.
 func (s *Service) parse(ctx context.Context, who *admission.Share, data []byte, now time.Time) (*iso20022.Message, error) {
 	overtime, _, cancel := s.Overtime(ctx)
 	defer cancel()
-	began := time.Now()
-	if p := who.Await(overtime, admission.Parsers, 1); p != nil {
+	began, parsers := time.Now(), admission.Parsers
+	if len(data) <= smallBytes {
+		parsers = admission.SmallParsers
+	}
+	if p := who.Await(overtime, parsers, 1); p != nil {
 		if errors.Is(overtime.Err(), context.Canceled) {
 			return nil, overtime.Err()
 		}
 		return nil, p
 	}
-	defer who.GiveBack(admission.Parsers, 1)
+	defer who.GiveBack(parsers, 1)
 	message, fault := s.scheme.Read(data, now.Add(time.Since(began)))
 	if fault != nil {
 		return s.scheme.Identify(data, now, fault), api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)

@@ -148,12 +148,13 @@ func TestAMessageIsSearchedForNoFurtherOnceItsRequestHasEnded(t *testing.T) {
 }
 
 func oneParser() *admission.Share {
-	return admission.NewPool(admission.Limits{admission.Parsers: {Each: 1}}).NewShare("test")
+	return admission.NewPool(admission.Limits{admission.Parsers: {Each: 1}, admission.SmallParsers: {Each: 1}}).NewShare("test")
 }
 
 func TestATokensMessagesWaitForTheirTurnToBeRead(t *testing.T) {
 	busy, other := oneParser(), oneParser()
-	busy.Take(admission.Parsers, 1)
+	busy.Take(admission.SmallParsers, 1)
+	other.Take(admission.Parsers, 1) // by a large message, for which a small one does not wait
 	g := &Service{View: new(view.View)}
 	g.Genesis = testnet.New(testnet.Shape{}).Genesis
 	ctx, cancel := context.WithTimeout(call.Begin(t.Context()), 0)
@@ -162,6 +163,9 @@ func TestATokensMessagesWaitForTheirTurnToBeRead(t *testing.T) {
 		if _, err := g.parse(ctx, who, []byte("<"), time.Now()); call.ProblemOf(err).Code != want {
 			t.Errorf("it gives %v, and not %s", err, want)
 		}
+	}
+	if _, err := g.parse(ctx, other, make([]byte, smallBytes+1), time.Now()); call.ProblemOf(err).Code != api.Overloaded {
+		t.Errorf("a second large message gives %v", err)
 	}
 }
 
@@ -174,8 +178,8 @@ func TestTheWaitForATurnIsNotTakenFromAPaymentsTimeLimit(t *testing.T) {
 	g := &Service{View: new(view.View), scheme: iso20022.Scheme{Currency: iso20022.Currency{Code: "EUR"}, TimeLimit: 20 * time.Second}}
 	synctest.Test(t, func(t *testing.T) {
 		who := oneParser()
-		who.Take(admission.Parsers, 1)
-		time.AfterFunc(time.Minute, func() { who.GiveBack(admission.Parsers, 1) })
+		who.Take(admission.SmallParsers, 1)
+		time.AfterFunc(time.Minute, func() { who.GiveBack(admission.SmallParsers, 1) })
 		m, err := g.parse(t.Context(), who, []byte(payment), time.Now())
 		if err != nil || m.Transactions[0].Fault != nil {
 			t.Fatalf("it gives %+v and %v", m, err)

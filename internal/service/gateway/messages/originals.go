@@ -39,6 +39,9 @@ func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022
 		return payment
 	case x.hasLostDetails(payment): // this very transaction may have taken effect while the memo could be read
 		x.statuses[i] = incomparable(payment)
+	case x.transactions[i].Derived: // it has a key, which may be taken
+		x.blame(i, iso20022.NoOriginal, nothingFits)
+		x.placed[i] = true
 	default:
 		x.reject(i, iso20022.NoOriginal, nothingFits)
 	}

@@ -35,22 +35,18 @@ func (s *Service) hasFetchedPayment(e ledger.Entry) bool {
 }
 
 // checkReturns leaves a quarter of the wait for refuseIfNew.
-func (s *Service) checkReturns(ctx context.Context, entries []ledger.Entry) (index int, err error) {
-	if end, ends := ctx.Deadline(); ends {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(end)/4*3)
-		defer cancel()
+func (s *Service) checkReturns(ctx, overtime context.Context, entries []ledger.Entry) (index int, err error) {
+	end, ends := ctx.Deadline()
+	if ends {
+		end = end.Add(-time.Until(end) / 4)
 	}
-	return s.Returns(time.Time{}).Check(ctx, entries)
+	return s.Returns(end).Check(overtime, entries)
 }
 
 // refuseIfNew is for a request whose payments cannot be read now, though they may have been for an earlier copy. A refusal says
 // that nothing was submitted, so it is given only if no key is logged or pending. Otherwise a chain gets its first answer, if it
 // has one, and is pending if not. So it is if there is no refusal to give. Nothing is submitted.
 func (s *Service) refuseIfNew(ctx context.Context, entries []ledger.Entry, refusal error) ([]client.Result, error) {
-	if err := s.Client.CheckDates(entries...); err != nil {
-		return nil, err
-	}
 	results := make([]client.Result, len(entries))
 	var known atomic.Bool
 	var group errgroup.Group
@@ -111,9 +107,6 @@ func refusalOf(refusals []error) error {
 // and only then is it known whether enough is left to return. If it is not, and the request cannot be refused whole any
 // more, the chain is a conflict: a key that it needs is taken, and it was not submitted.
 func (s *Service) commitWithReturns(ctx context.Context, entries []ledger.Entry) ([]client.Result, error) {
-	if err := s.Client.CheckDates(entries...); err != nil {
-		return nil, err
-	}
 	parts := [][]int{nil} // the first has all that is in no such chain
 	var chain []int
 	for i := range entries {

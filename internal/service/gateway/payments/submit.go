@@ -67,7 +67,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		}
 		results, err := s.Commit(ctx, entries)
 		if err != nil {
-			return nil, s.atKey(f, entries, err)
+			return nil, atKey(f, err)
 		}
 		answer := &call.Results{Form: in.Receipts}
 		if in.Receipts != "" {
@@ -85,11 +85,9 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 }
 
 // atKey names the field of a key that is refused for its date, so that a caller can set that entry aside.
-func (s *Service) atKey(f *forms.Form, entries []ledger.Entry, err error) error {
-	if errors.Is(err, client.ErrUndatedKey) || errors.Is(err, client.ErrFutureKey) {
-		if i := slices.IndexFunc(entries, func(e ledger.Entry) bool { return s.Client.CheckDates(e) != nil }); i >= 0 {
-			return call.ProblemOf(err).At(f.At(i, "key"))
-		}
+func atKey(f *forms.Form, err error) error {
+	if o, found := errors.AsType[*client.Objection](err); found {
+		return call.ProblemOf(err).At(f.At(o.Index, "key"))
 	}
 	return err
 }
@@ -125,7 +123,12 @@ func (s *Service) CommitBy(ctx context.Context, deadline time.Time, entries []le
 	}
 	hasReturns := slices.ContainsFunc(entries, isReturn)
 	if hasReturns {
-		if i, err := s.checkReturns(ctx, entries); errors.Is(err, client.ErrNotReturnable) { // so no copy has been submitted either
+		overtime, by, cancel := s.Overtime(ctx)
+		defer cancel()
+		if err := s.Client.Refusal(overtime, by, entries...); err != nil { // they are submitted in parts
+			return nil, err
+		}
+		if i, err := s.checkReturns(ctx, overtime, entries); errors.Is(err, client.ErrNotReturnable) { // so no copy has been submitted either
 			return nil, call.ProblemOf(err).At(forms.Transfers.At(i, "returns"))
 		} else if errors.Is(err, context.DeadlineExceeded) && slices.ContainsFunc(entries[:i], s.hasFetchedPayment) {
 			return s.refuseIfNew(ctx, entries, nil) // the reading goes on, and a retry gets further

@@ -36,7 +36,9 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 		result.KeyAsGiven = request.KeyAsGiven
 		return &call.Answer[api.Result]{Body: result}
 	}
-	if err := s.Client.CheckDates(ledger.Entry{Key: key}); err != nil { // before a file is made for it
+	overtime, deadline, cancel := s.Overtime(ctx)
+	defer cancel()
+	if err := s.Client.Refusal(overtime, deadline, ledger.Entry{Key: key}); err != nil { // before a file is made for it
 		return nil, err
 	}
 	if err := admission.Submitting(ctx, ledger.Entry{Key: key}); err != nil {

@@ -1,0 +1,15 @@
+package env
+
+import "slices"
+
+// Foreign is the positions of one block to which the processor is no party.
+type Foreign struct {
+	After, Through uint64
+	Except         []uint64 // ascending
+}
+
+// Has reports whether a position is one of them.
+func (f *Foreign) Has(position uint64) bool {
+	_, own := slices.BinarySearch(f.Except, position)
+	return f.After < position && position <= f.Through && !own
+}
