@@ -2,11 +2,27 @@
 
 package gateway_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 func TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t, "--protocol=3")
 	uetr, _ := b.settle(t, 1, "10")
+	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
+
+	// This one is accepted under the key that c7b185c gives an acceptance.
+	uetr = uuid.NewString()
+	hold := b.begin(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "10", "")))
+	sum := canon.Sum("answer", (&ledger.Entry{Kind: ledger.Accept, Resolves: hold}).Append(nil), make([]byte, 8))
+	sum[6] &= 0x0f
+	resolve(t, b.payee, api.Resolution{Key: ledger.Key(sum[:]), Hold: hold, Action: api.Accept})
 	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
 }

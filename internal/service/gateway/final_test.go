@@ -38,6 +38,7 @@ func (b *banks) testChecksThatAreNew(t *testing.T) {
 	}
 	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
 	want(t, "its identifier with too much", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uetr), "11")).statuses(), "RJCT AM05")
+	want(t, "with no payment", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uuid.NewString()), "1")).statuses(), "RJCT AM05")
 	want(t, "the balances", b.balances(t, 410), "-9000 9000")
 }
 

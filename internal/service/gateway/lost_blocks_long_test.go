@@ -5,6 +5,7 @@ package gateway_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,15 +31,17 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 		e2e.Eventually(t, "those blocks to be pruned", func() bool {
 			log, err := os.ReadFile(v.Log)
 			must(t, err)
-			return strings.Count(string(log), "pruned a segment") > 5 && time.Since(old[1].Time) > 20*time.Second
+			return strings.Count(string(log), "pruned a segment") > 1 && time.Since(old[1].Time) > 20*time.Second
 		})
 	}
-	short := callerOf(n.another(t, &n.Gateways[0], "--horizon=5s", "--keep-undated", "--save-records=1"))
+	short := callerOf(n.another(t, &n.Gateways[0], "--horizon=5s", "--keep-undated", "--save-records=1000"))
 	e2e.Eventually(t, "the gateway to forget them", func() bool {
 		awaitPath(t, short, "/readyz")
-		other := transfer(0, "0:2", "0:3", 1)
-		other.Key = keyDated(time.Now())
-		pay(t, short, other)
+		later := slices.Repeat([]api.Transfer{transfer(0, "0:2", "0:3", 1)}, 100) // it forgets only what it has saved
+		for i := range later {
+			later[i].Key = keyDated(time.Now())
+		}
+		pay(t, short, later...)
 		return read[api.Health](t, short, "/v1/status").HorizonPosition >= max(old[0].Position, old[1].Position)
 	})
 	camt := func(position uint64) string {

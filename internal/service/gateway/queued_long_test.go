@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -66,4 +67,44 @@ func TestEveryQueuedMessageIsSubmitted(t *testing.T) {
 	e2e.Eventually(t, "all to be paid", func() bool {
 		return read[api.Balance](t, b.payee, "/v1/accounts/1:85").Balance == opening+int64(len(files))
 	})
+}
+
+// Each first message is sound, and waits at a gateway that is paused. Another gateway rejects a copy of its last transaction.
+func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	first := b.another(t, &b.Gateways[0], "--standby")
+	other := callerOf(b.another(t, &b.Gateways[0], "--standby", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:91\nQUAYIE2D,1:90\n")))
+	awaitPath(t, callerOf(first), "/readyz")
+	awaitPath(t, other, "/readyz")
+
+	local := sample(t, "pain.001", "1:86", "1:85")
+	local = regexp.MustCompile("<Dt>.*</Dt>").ReplaceAllString(local, tag("DtTm", "2026-03-02T09:00:00"))
+	zoned := regexp.MustCompile("<CreDtTm>[^<]*").ReplaceAllString(local, "<CreDtTm>2026-03-02T09:00:00+01:00")
+
+	routed := sample(t, "pacs.008.routed", "</SttlmMtd>", "</SttlmMtd>"+account("SttlmAcct", "0:90"), "40.00", "1")
+	b.begin(t, callerOf(first), routed)
+	b.send(t, b.payee, pacs002(routedUETR, "ACSP", ""))
+	one := regexp.MustCompile("(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>").FindString(routed)
+	two := strings.NewReplacer(one, one+strings.NewReplacer(routedUETR, uuid.NewString(), "TX-4", "TX-5").Replace(one), "<NbOfTxs>1", "<NbOfTxs>2").Replace(routed)
+	two = regexp.MustCompile("<TtlIntrBkSttlmAmt.*</TtlIntrBkSttlmAmt>").ReplaceAllString(two, "")
+
+	resume := b.queueAt(t, callerOf(first), zoned, two)
+	b.Pause(&first.Process)
+	resume()
+	for message, statuses := range map[string]string{local: "RJCT DT01 RJCT DT01", two: "ACSC RJCT FF01"} {
+		e2e.Eventually(t, statuses, func() bool { return b.send(t, other, message).statuses() == statuses })
+	}
+	b.Continue(&first.Process)
+	report, _ := b.exchange(t, callerOf(first), messages+"?wait=20s", []byte(two))
+	want(t, "the very same message at the first gateway", report.statuses(), "ACSC RJCT FF01")
+	last := pay(t, callerOf(first), transfer(1, "0:2", "0:3", 1))[0].Position
+	want(t, "the balance", read[api.Balance](t, b.payee, "/v1/accounts/1:85?min_position=%d", last).Balance, opening)
+	want(t, "the file, sent again under a header that has a zone", b.send(t, callerOf(first), zoned).statuses(), "ACSC ACSC")
+
+	uetr := uuid.NewString()
+	recall := sample(t, "camt.056", routedUETR, uetr)
+	want(t, "a recall before its payment", b.send(t, other, recall).statuses(), "RJCT AG09")
+	b.begin(t, other, pacs008(credit(1, tag("UETR", uetr), "1", "")))
+	want(t, "its copy after that", b.send(t, callerOf(first), recall).statuses(), "RJCT AG09")
 }

@@ -108,9 +108,14 @@ func settlementAccount(transaction node, party string) ledger.Account {
 }
 
 // checkAccounts refuses what a payment says of the ledger's accounts, and is not so.
-func (r *reader) checkAccounts(transaction node, e *ledger.Entry) {
-	settlement := r.header.at("SttlmInf/SttlmAcct")
-	if account, ours := accountOf(settlement); ours && account != e.From && account != e.To && *transaction.fault == nil {
+func (r *reader) checkAccounts(transaction node, t *Transaction) {
+	e, settlement := &t.Entry, r.header.at("SttlmInf/SttlmAcct")
+	account, ours := accountOf(settlement)
+	if ours && (t.FromRouted || t.ToRouted) {
+		t.SettledOn = account.String()
+	}
+	if ours && account != e.From && account != e.To && *transaction.fault == nil {
+		t.Misrouted = t.SettledOn != ""
 		settlement.failf("a payment is settled between %s and %s, which it names itself", e.From, e.To)
 	}
 	for _, name := range []string{"DbtrAcct", "DbtrAgtAcct", "CdtrAgtAcct", "CdtrAcct"} {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -89,6 +91,37 @@ func (d *Details) Encode() []byte {
 		data = append(data, d.Trimmed[:]...)
 	}
 	return append(data, make([]byte, padding-len(data)%padding)...)
+}
+
+// repeats reports whether details are of the same transaction as some that are logged. Those lack Trimmed if they had no room for it, or are from
+// e0575b3. If any of their texts has space around it, what they carry is then compared.
+func (d *Details) repeats(logged *Details) bool {
+	if d.Digest == logged.Digest || d.Trimmed == logged.Trimmed {
+		return true
+	}
+	first, spaced := logged.trimmedTexts()
+	if !spaced || logged.Trimmed != logged.Digest {
+		return false
+	}
+	carried, err := DecodeDetails(d.Encode())
+	again, _ := carried.trimmedTexts()
+	return err == nil && maps.EqualFunc(first, again, slices.Equal)
+}
+
+// trimmedTexts returns the texts at each path, apart from the message's own identifier.
+func (d *Details) trimmedTexts() (texts map[string][]string, spaced bool) {
+	if d.Empty() {
+		return nil, false
+	}
+	texts = map[string][]string{}
+	for _, child := range d.root.children {
+		child.walk("", func(path string, e *element) {
+			if text := strings.Trim(string(e.text), xmlSpace); path != "/MsgId" {
+				texts[path], spaced = append(texts[path], text, e.currency), spaced || len(text) < len(e.text)
+			}
+		})
+	}
+	return texts, spaced
 }
 
 // MayHoldDetails reports whether a logged memo has a length that encrypted details can have.

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -114,13 +115,13 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 // debtorOf returns what tells a payment's debtor from another. An address does not, so a file in which one is corrected is the same.
 func debtorOf(payment *element) string {
 	n := node{element: payment}.quiet()
-	name := strconv.AppendQuote(nil, accountName(n.at("DbtrAcct")))
+	name := strconv.AppendQuote(nil, strings.Trim(accountName(n.at("DbtrAcct")), xmlSpace))
 	if _, ours := accountOf(n.at("DbtrAcct")); !ours {
 		name = strconv.AppendQuote(name, strings.TrimSuffix(bicOf(n, "Dbtr").optional(), "XXX"))
 	}
 	for _, path := range []string{"Dbtr/Nm", "Dbtr/Id", "UltmtDbtr/Nm", "UltmtDbtr/Id"} {
 		if part := n.at(path); part.present() {
-			part.walk(path, func(path string, e *element) { name = fmt.Appendf(name, "%s%q", path, e.text) })
+			part.walk(path, func(path string, e *element) { name = fmt.Appendf(name, "%s%q", path, bytes.Trim(e.text, xmlSpace)) })
 		}
 	}
 	return string(name)

@@ -26,6 +26,9 @@ func TestWhatTellsOneTransactionOfAFileFromAnother(t *testing.T) {
 		"space in the second":          {second: []string{">12.50<", ">\n12.50\n<"}, same: true},
 		"space and a time":             {first: append(at("09:00:00"), ">12.50<", "> 12.50<"), second: at("09:00:00"), same: true},
 		"space and another payee":      {first: []string{">12.50<", "> 12.50<"}, second: []string{">12.50<", "> 12.50<", "Ben", "Bea"}},
+		"space around the debtor":      {first: []string{">Ada<", ">Ada  <"}, same: true},
+		"space that was not noted":     {first: []string{">Ben<", ">Ben <"}, old: true, same: true},
+		"that and another payee":       {first: []string{">Ben<", ">Ben <"}, second: []string{"Ben", "Bea"}, old: true},
 		"another message":              {second: []string{"SUPPLIERS", "OTHERS"}, same: true},
 		"an address":                   {second: []string{"Ada</Nm>", "Ada</Nm><PstlAdr><Ctry>NL</Ctry></PstlAdr>"}, same: true},
 		"the account as an IBAN":       {second: []string{"<Othr><Id>0:85</Id></Othr>", tagged("IBAN", IBAN(ledger.Account{Index: 85}))}, same: true},
@@ -44,7 +47,7 @@ func TestWhatTellsOneTransactionOfAFileFromAnother(t *testing.T) {
 	} {
 		first, second := read(t, changed(t, "pain.001", c.first...), now)[0], read(t, changed(t, "pain.001", c.second...), now)[0]
 		if c.old {
-			first.Details.due = 0
+			first.Details.due, first.Details.Trimmed = 0, first.Details.Digest
 		}
 		logged, err := DecodeDetails(first.Details.Encode())
 		if err != nil || second.Repeats(&logged, now.UnixNano()) != c.same {

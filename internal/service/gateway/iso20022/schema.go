@@ -186,7 +186,7 @@ func (t *elementType) checkText(e *element) *Fault {
 }
 
 func malformed(path, reason string) *Fault {
-	return &Fault{badFormat, fmt.Sprintf("%.70s", path), reason}
+	return &Fault{BadFormat, fmt.Sprintf("%.70s", path), reason}
 }
 
 // place returns where a member stands in the standard's order, or -1.

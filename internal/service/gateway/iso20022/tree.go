@@ -260,7 +260,7 @@ type node struct {
 
 func (n node) present() bool { return n.element != nil }
 
-func (n node) failf(format string, args ...any) { n.rejectf(badFormat, format, args...) }
+func (n node) failf(format string, args ...any) { n.rejectf(BadFormat, format, args...) }
 
 func (n node) rejectf(code, format string, args ...any) {
 	if *n.fault == nil {

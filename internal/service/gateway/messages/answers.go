@@ -28,9 +28,14 @@ func (x *exchange) answer(ctx context.Context) error {
 		if payment == nil {
 			continue
 		}
-		if (t.Misfit || !t.Original.Agrees(payment)) && (t.Entry.Kind == 0 || !x.hasOldAnswers()) {
-			x.statuses[i] = iso20022.Rejection(t.Fault)
-			continue
+		if t.Misfit || !t.Original.Agrees(payment) {
+			if old, err := x.mayRepeatOldAnswer(ctx, payment); err != nil {
+				x.statuses[i] = undecidedBy(err)
+				continue
+			} else if !old || t.Entry.Kind == 0 {
+				x.statuses[i] = iso20022.Rejection(t.Fault)
+				continue
+			}
 		}
 		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
 		_, _ = x.lookForEnd(ctx, i, 0) // if that fails, the log itself tells that the hold has ended
@@ -93,6 +98,21 @@ func (x *exchange) answer(ctx context.Context) error {
 // hasOldAnswers reports whether the log may have answers from c7b185c, which took those that misfit. It had only protocol 3.
 func (s *Service) hasOldAnswers() bool { return s.Genesis.Protocol < ledger.Protocol4 }
 
+// mayRepeatOldAnswer reports whether a hold may have been ended by such an answer.
+func (x *exchange) mayRepeatOldAnswer(ctx context.Context, payment *iso20022.Payment) (bool, error) {
+	if !x.hasOldAnswers() {
+		return false, nil
+	}
+	const mostAttempts = 256
+	end, err := x.paidAt(ctx, payment)
+	for attempt := range uint64(mostAttempts) {
+		if end.Kind.Resolves() && end.Key == answerKey(end.Kind, payment.Position, attempt) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // withoutContradictions rejects the answers to any hold that is both accepted and refused, and returns the others.
 func (x *exchange) withoutContradictions(answering []int) []int {
 	kinds, contradicted := map[uint64]ledger.Kind{}, map[uint64]bool{}
@@ -114,11 +134,18 @@ func (x *exchange) withoutContradictions(answering []int) []int {
 
 // answerEntry has the same key for every copy of an answer, so that repeating one adds nothing to the log.
 func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.ProcessorID, details *iso20022.Details, attempt uint64) ledger.Entry {
-	e := ledger.Entry{Kind: kind, Resolves: hold}
-	sum := canon.Sum("answer", e.Append(nil), binary.BigEndian.AppendUint64(nil, attempt))
-	sum[6] &= 0x0f // so that it is never taken for a key with a date
-	if e.Key = ledger.Key(sum[:]); kind == ledger.Refuse || !details.Empty() {
+	if s.hasOldAnswers() {
+		attempt += 1 << 32 // which tells it from those
+	}
+	e := ledger.Entry{Kind: kind, Key: answerKey(kind, hold, attempt), Resolves: hold}
+	if kind == ledger.Refuse || !details.Empty() {
 		s.encrypt(&e, payer, details)
 	}
 	return e
+}
+
+func answerKey(kind ledger.Kind, hold, attempt uint64) ledger.Key {
+	sum := canon.Sum("answer", (&ledger.Entry{Kind: kind, Resolves: hold}).Append(nil), binary.BigEndian.AppendUint64(nil, attempt))
+	sum[6] &= 0x0f // so that it is never taken for a key with a date
+	return ledger.Key(sum[:])
 }

@@ -55,6 +55,7 @@ type queued struct {
 	request *http.Request
 	data    []byte
 	now     time.Time
+	arrived uint64
 	waiting []int
 }
 
@@ -66,9 +67,9 @@ type queuedName struct {
 
 // queue takes a message again once the gateway has caught up, as of the same time, unless its token has been revoked by then. Until
 // then it counts against that token. If there is no room, PDNG stands.
-func (s *Service) queue(r *http.Request, data []byte, now time.Time, waiting []int) {
-	who, size := admission.ShareOf(r), int64(len(data)+requestBytes)
-	name := queuedName{who, canon.Sum("queued-message", data, fmt.Append(nil, waiting))}
+func (s *Service) queue(q *queued) {
+	who, size := admission.ShareOf(q.request), int64(len(q.data)+requestBytes)
+	name := queuedName{who, canon.Sum("queued-message", q.data, fmt.Append(nil, q.waiting))}
 	if who.Take(admission.QueuedBytes, size) != nil {
 		return
 	}
@@ -79,10 +80,10 @@ func (s *Service) queue(r *http.Request, data []byte, now time.Time, waiting []i
 	go func() {
 		defer who.GiveBack(admission.QueuedBytes, size)
 		defer s.backlog.Delete(name)
-		ctx := call.Begin(context.WithoutCancel(r.Context()))
+		ctx := call.Begin(context.WithoutCancel(q.request.Context()))
 		_ = who.Await(ctx, admission.DrainedBytes, size) // only the end of the context could refuse it
 		defer who.GiveBack(admission.DrainedBytes, size)
-		for s.retake(ctx, &queued{r, data, now, waiting}) {
+		for s.retake(ctx, q) {
 			time.Sleep(view.RecheckEvery)
 		}
 	}()
@@ -101,7 +102,7 @@ func (s *Service) retake(ctx context.Context, q *queued) (again bool) {
 		for n, i := range q.waiting {
 			waiting[n] = message.Transactions[i]
 		}
-		x := s.exchangeOf(ctx, &iso20022.Message{Transactions: waiting})
+		x := s.exchangeOf(ctx, &iso20022.Message{Transactions: waiting}, q.arrived)
 		x.queued = true
 		if err = cmp.Or(x.take(ctx, message.Family), ctx.Err()); err == nil {
 			return len(x.postponed) > 0

@@ -15,8 +15,10 @@ import (
 // goes wrong leaves a status pending, and the sender asks again.
 type exchange struct {
 	*Service
-	postponed []int // see mayEncrypt
-	queued    bool  // so nobody waits for the statuses
+	postponed []int  // see mayEncrypt
+	queued    bool   // so nobody waits for the statuses
+	refused   bool   // see recallRefused
+	arrived   uint64 // how far the gateway had seen the log when the message came
 
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
@@ -26,9 +28,9 @@ type exchange struct {
 	disputable   []bool // a copy may have been found sound, at another gateway or time: see rejections.go
 }
 
-func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message) *exchange {
+func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message, arrived uint64) *exchange {
 	x := &exchange{
-		Service: s, transactions: m.Transactions, statuses: make([]iso20022.Status, len(m.Transactions)),
+		Service: s, arrived: arrived, transactions: m.Transactions, statuses: make([]iso20022.Status, len(m.Transactions)),
 		outcomes: make([]outcome, len(m.Transactions)), caughtUp: sync.OnceValue(func() error { return s.CatchUp(ctx) }),
 		placed: make([]bool, len(m.Transactions)), disputable: make([]bool, len(m.Transactions)),
 	}

@@ -139,6 +139,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	defer who.GiveBack(admission.MessageBytes, size)
+	arrived := s.Client.Progress().Position
 	now, err := s.awaitMessageTime(ctx, who, data) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
 		return nil, err
@@ -161,14 +162,14 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		ctx, cancel = s.WhileCurrent(ctx)
 		defer cancel()
 	}
-	x := s.exchangeOf(ctx, message)
+	x := s.exchangeOf(ctx, message, arrived)
 	if err := x.take(ctx, message.Family); errors.Is(err, context.Canceled) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	} else if err != nil {
 		return nil, err
 	}
 	if len(x.postponed) > 0 {
-		s.queue(in.Request, data, now, x.postponed)
+		s.queue(&queued{in.Request, data, now, arrived, x.postponed})
 	}
 	return s.report(in.Request, message, x.statuses), nil
 }
@@ -186,7 +187,7 @@ func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []
 	return report
 }
 
-// recallRefused returns the statuses of a refused message if the log has any of its transactions. It submits nothing, and waits
+// recallRefused returns the statuses of a refused message if the log has any of its transactions. It submits only the rejections of the others, and waits
 // only for a moment, since a refusal says nothing of them.
 func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022.Status {
 	if m == nil || asks(m) && admission.Authorize(r, tokens.Read) != nil {
@@ -195,7 +196,8 @@ func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022
 	ctx, cancel := context.WithTimeout(r.Context(), s.MaxLag()/5)
 	defer cancel()
 	ctx = call.Begin(ctx) // so it gets no overtime
-	x := s.exchangeOf(ctx, m)
+	x := s.exchangeOf(ctx, m, 0)
+	x.refused = true
 	logged := func(s iso20022.Status) bool {
 		return s.Position != 0 && (s.Final() || m.Family != iso20022.StatusReport)
 	}

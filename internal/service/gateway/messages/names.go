@@ -62,7 +62,8 @@ type names struct {
 	former     []ledger.Key // of whichever of those is derived
 	mark       ledger.Key   // zero if it needs none
 	lostMarks  []ledger.Key
-	rejections []rejection // those under the present secret come first
+	rejections []rejection  // those under the present secret come first
+	fence      []ledger.Key // see fences.go
 }
 
 func (n *naming) of(t *iso20022.Transaction) names {
@@ -104,7 +105,7 @@ func (m *names) others() []ledger.Key {
 	for _, r := range m.rejections {
 		all = append(all, r.key)
 	}
-	return all
+	return append(all, m.fence...)
 }
 
 // all returns every key under which the log may have decided on the transaction.
@@ -121,17 +122,21 @@ type outcome struct {
 	client.Result
 	lookAlike bool   // the result is that of a lost key's mark, which stands before its entry
 	rejection string // the code, if the result is that of a rejection
+	fenced    bool   // it is that of a fence
 }
 
 // isCopy reports whether the result is that of an entry which has to be compared with the transaction.
 func (o *outcome) isCopy() bool {
-	return o.Status == client.Conflict && o.Position != 0 && !o.lookAlike && o.rejection == ""
+	return o.Status == client.Conflict && o.Position != 0 && !o.lookAlike && o.rejection == "" && !o.fenced
 }
 
 // outcomeOf takes the result that a transaction's entry has got, which may be that of any of its names.
 func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 	if r.Position != 0 && slices.Contains(m.lostMarks, r.Key) {
 		return outcome{Result: r, lookAlike: true}
+	}
+	if r.Position != 0 && slices.Contains(m.fence, r.Key) {
+		return outcome{Result: r, fenced: true}
 	}
 	if at := slices.IndexFunc(m.rejections, func(each rejection) bool { return each.key == r.Key }); r.Position != 0 && at >= 0 {
 		return outcome{Result: r, rejection: m.rejections[at].code}
@@ -142,11 +147,8 @@ func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 	return outcome{Result: r}
 }
 
-// appendChain adds the entries that take all of a transaction's keys or none, or else its rejection.
+// appendChain adds the entries that take all of a transaction's keys or none.
 func (s *Service) appendChain(entries []ledger.Entry, t *iso20022.Transaction, m *names, era ledger.Era) []ledger.Entry {
-	if t.Fault != nil {
-		return append(entries, m.rejectionEntry(t.Fault.Code, era))
-	}
 	for _, key := range []ledger.Key{m.mark, m.claim} {
 		if key != (ledger.Key{}) {
 			entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: key, Linked: true})
@@ -175,7 +177,16 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	named, ends := make([]names, len(indexes)), make([]int, len(indexes)+1)
 	for k, i := range indexes {
 		named[k] = n.of(&x.transactions[i])
-		entries = x.appendChain(entries, &x.transactions[i], &named[k], n.era)
+	}
+	if err := x.findFences(ctx, n, indexes, named); err != nil {
+		return err
+	}
+	for k, i := range indexes {
+		if t := &x.transactions[i]; t.Fault == nil {
+			entries = x.appendChain(entries, t, &named[k], n.era)
+		} else {
+			entries = append(entries, x.rejectionEntry(i, &named[k], n.era))
+		}
 		ends[k+1] = len(entries)
 	}
 	results, err := commit(entries)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -35,9 +36,19 @@ func (x *exchange) lookUpUnsubmitted(ctx context.Context) {
 		return
 	}
 	unknown, _ = x.recall(overtime, unknown)
+	// A refused message of which the log has nothing gets no statuses at all.
+	told := !x.refused || slices.ContainsFunc(x.outcomes, func(o outcome) bool { return o != outcome{} })
+	var fenced []int
 	for _, i := range unknown {
-		x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
+		if told && x.needsFence(i) {
+			fenced = append(fenced, i)
+		} else {
+			x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
+		}
 	}
+	_ = x.log(overtime, fenced, func(entries []ledger.Entry) ([]client.Result, error) { // or they stay pending
+		return x.payments.CommitBy(overtime, time.Time{}, entries)
+	})
 }
 
 // hasUndecidedCopy reports whether a transaction is pending, and one of its keys is logged or on its way.
@@ -68,6 +79,11 @@ func (x *exchange) noteAll(ctx context.Context) {
 		switch o := x.outcomes[i]; {
 		case o.rejection != "":
 			x.reject(i, o.rejection, "this very transaction has been rejected before, and that is final; correct it, or give it a new identifier")
+		case o.fenced && x.transactions[i].Fault != nil:
+			x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
+		case o.fenced:
+			x.statuses[i] = iso20022.Undecided("this copy is not submitted, since a transaction with its identifier was rejected while it waited; " +
+				"send it again if it is still wanted")
 		case o.lookAlike:
 			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
 				"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", o.Position), giveFormerKey)

@@ -24,6 +24,8 @@ func (x *exchange) notify(ctx context.Context) error {
 		}
 		payment := x.original(ctx, i, find)
 		if payment == nil {
+			// The payment may be on its way, and a copy of its recall with it.
+			x.disputable[i] = x.placed[i] && t.Answer == "" && t.Fault.Code == iso20022.NoOriginal
 			continue
 		}
 		c := iso20022.Case{Payment: payment.Position, Answer: t.Answer}
@@ -37,6 +39,7 @@ func (x *exchange) notify(ctx context.Context) error {
 		case t.Fault != nil:
 		case !carried():
 			x.blame(i, iso20022.Forbidden, "the network carries recalls only once it has switched to protocol 4")
+			t.Circumstantial = true
 		case err != nil:
 			x.statuses[i] = undecidedBy(err)
 		case fault != nil:

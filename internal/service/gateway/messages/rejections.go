@@ -25,23 +25,33 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 	if isRouted(t) {
 		codes = []string{iso20022.WrongAccount, iso20022.Forbidden}
 	} else if t.Entry.Amount == 0 && t.Answer == "" { // a recall
-		codes = []string{iso20022.NotReturnable}
+		codes = []string{iso20022.NotReturnable, iso20022.NoOriginal}
 	}
 	debtor := t.Debtor
 	if !t.FromRouted { // a pain.001 gives that account outside the transaction
 		debtor += t.Entry.From.String()
 	}
-	for _, code := range codes {
-		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(debtor))
+	add := func(code, outside string) {
+		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(outside))
 		for _, key := range n.spellings(iso20022.KeyLike(t.Entry.Key, sum)) {
 			all = append(all, rejection{code, key})
 		}
 	}
+	for _, code := range codes {
+		add(code, debtor)
+	}
+	if t.SettledOn != "" {
+		add(iso20022.BadFormat, debtor+t.SettledOn)
+	}
 	return all
 }
 
-func (m *names) rejectionEntry(code string, era ledger.Era) ledger.Entry {
-	key := m.rejections[slices.IndexFunc(m.rejections, func(r rejection) bool { return r.code == code })].key
+// rejectionEntry claims a transaction's rejection if that is for good, and otherwise its fence.
+func (x *exchange) rejectionEntry(i int, m *names, era ledger.Era) ledger.Entry {
+	t, key := &x.transactions[i], m.fence[0]
+	if at := slices.IndexFunc(m.rejections, func(r rejection) bool { return r.code == t.Fault.Code }); at >= 0 && (x.disputable[i] || t.Misrouted) {
+		key = m.rejections[at].key
+	}
 	free := slices.DeleteFunc(m.all(), func(other ledger.Key) bool { return other == key })
 	return ledger.Entry{Kind: ledger.Claim, Key: key, Condition: &ledger.Condition{Free: free, Era: era}}
 }
