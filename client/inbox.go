@@ -39,7 +39,13 @@ func bulkOf(entries []ledger.Entry) (bytes int64) {
 
 // Backlog counts one user's unanswered entries. While the log is slow, a user is refused for its own backlog and not for
 // another's: see Options.MaxPending. The zero value is ready for use.
-type Backlog struct{ entries, bulk atomic.Int64 }
+type Backlog struct {
+	entries, bulk atomic.Int64
+	withdrawn     atomic.Bool
+}
+
+// Withdraw is for a user that has lost its rights. No entry of the backlog that is still in the client is sent, and their results are Pending.
+func (b *Backlog) Withdraw() { b.withdrawn.Store(true) }
 
 type backlogKey struct{}
 

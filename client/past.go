@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +54,8 @@ type past struct {
 type fetch struct {
 	position uint64
 	done     chan struct{}
-	failed   bool // set before done is closed
+	began    time.Time
+	err      error // set before done is closed
 }
 
 func (p *past) get(position uint64) *ledger.Logged {
@@ -110,6 +112,7 @@ func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) 
 // EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt. If it must
 // ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 96 MiB of such entries.
 func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+	began := time.Now()
 	for range 3 { // a fetch on either side may turn out to be of another run
 		if l, found := c.EntryAtHand(position); found {
 			return l, nil
@@ -123,7 +126,9 @@ func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (
 		if _, err := await(ctx, c, f.done); err != nil {
 			return ledger.Logged{}, err
 		}
-		if f.failed {
+		if errors.Is(f.err, ErrUnavailable) && f.position == position && !f.began.Before(began) { // that was this very question
+			return ledger.Logged{}, f.err
+		} else if f.err != nil {
 			break
 		}
 	}
@@ -146,7 +151,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || p.near(position) != nil {
 			continue
 		}
-		f := &fetch{position: position, done: make(chan struct{})}
+		f := &fetch{position: position, began: time.Now(), done: make(chan struct{})}
 		p.fetches = append(p.fetches, f)
 		go func() {
 			ctx, cancel := context.WithTimeout(c.running, fetchPatience)
@@ -154,7 +159,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 			_, err := c.fetchEntry(ctx, position)
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			f.failed, p.fetches = err != nil, slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
+			f.err, p.fetches = err, slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
 			close(f.done)
 		}()
 	}

@@ -28,8 +28,9 @@ type MemoPrivate struct {
 	secrets map[MemoPublic][]byte // that it shares with others; each takes far longer to compute than a memo to encrypt
 }
 
-// maxSecrets bounds the shared secrets that one key remembers.
-const maxSecrets = 4096
+// maxSecrets bounds the shared secrets that one key remembers. One processor's keys must not fill it, or each memo that is
+// tried with them all would need a key agreement for each.
+const maxSecrets = 1 << 17
 
 // MemoOverhead is how much longer a memo is than its text: a nonce and a tag.
 const MemoOverhead = 12 + 16

@@ -169,3 +169,18 @@ func TestForwardingWritersAnswerTrulyWhateverBefallsTheirMessages(t *testing.T) 
 		}
 	}
 }
+
+func TestForwardingBeginsWhileTheLongTermKeyIsDown(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	key := &distantKey{Signer: w.Network.Processors[0]}
+	configure := func(c *Config) { c.Forward, c.Key = true, key }
+	holder, other := w.start(configure), w.start(configure)
+	holder.reach(Writing)
+	other.reach(Standby)
+	w.run(2 * round)
+	key.down = true
+	results := other.submit(pay(1, 1))
+	if w.run(time.Second); results[0].Status != Committed {
+		t.Errorf("it is %v", results[0].Status)
+	}
+}

@@ -60,3 +60,27 @@ func TestASearchForReturnsAsksALiarOnceAndGoesOnAfterAFailure(t *testing.T) {
 		t.Errorf("it got %+v and %v", r.Returns, r.Err)
 	}
 }
+
+func TestASearchForReturnsSaysGoneOnlyOfBlocksThatItNeeds(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1})
+	u := w.start()
+	old := u.commit(pay(1, 10))[0].Position
+	u.returnsOf(old, old) // so the list must grow upwards across the loss
+	lost := u.commit(pay(2, 10))[0].Position
+	u.commit(pay(3, 10))
+	kept := u.commit(pay(4, 10))[0].Position
+	u.commit(pay(5, 10))
+	w.run(time.Second)
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if updates, ok := m.(*wire.Updates); ok && len(updates.Updates) > 0 && updates.Updates[0].Header.Position <= lost {
+			return &wire.Refusal{Request: updates.Request, Reason: wire.Gone}
+		}
+		return m
+	}
+	if err := u.returnsOf(kept, kept).Err; err != nil {
+		t.Errorf("for a payment that is kept it got %v", err)
+	}
+	if err := u.returnsOf(old, old).Err; !errors.Is(err, ErrGone) {
+		t.Errorf("for one before the loss it got %v", err)
+	}
+}

@@ -108,3 +108,20 @@ func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	b.begin(t, other, pacs008(credit(1, tag("UETR", uetr), "1", "")))
 	want(t, "its copy after that", b.send(t, callerOf(first), recall).statuses(), "RJCT AG09")
 }
+
+func TestATransferThatWaitsInAStallEndsWithItsToken(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	token := e2e.Run(t, "token", "add", "stolen", "--scopes", "pay", "--token-file", b.Dir.GatewayGrants(0)).Must(t).Stdout
+	thief, waiting := &api.Caller{URL: b.payer.URL, Token: strings.TrimSpace(token)}, withMemo(transfer(1, "0:1", "1:1", 5), "m")
+	resume := b.queueAt(t, b.payer)
+	post := func() error {
+		return thief.Post(t.Context(), "/v1/transfers?wait=0s", api.Transfers{Transfers: []api.Transfer{waiting}}, new(api.Results))
+	}
+	must(t, post())
+	e2e.Run(t, "token", "revoke", "stolen", "--token-file", b.Dir.GatewayGrants(0)).Must(t)
+	e2e.Eventually(t, "the revocation", func() bool { return post() != nil })
+	resume()
+	pay(t, b.payer, withMemo(transfer(2, "0:2", "1:2", 1), "m"))
+	want(t, "another transfer under its key", pay(t, b.payer, transfer(1, "0:2", "1:2", 1))[0].Status, api.Committed)
+}

@@ -194,6 +194,7 @@ func (g *Gate) Reload() error {
 	before := len(g.byToken)
 	for hash, who := range g.byToken {
 		if now := g.tokens.ByHash(hash); now == nil || slices.ContainsFunc(who.grant.Scopes, func(s tokens.Scope) bool { return !now.Allows(s) }) {
+			who.backlog.Withdraw()
 			delete(g.byToken, hash)
 		} else {
 			who.grant = now

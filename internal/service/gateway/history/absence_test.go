@@ -63,6 +63,23 @@ func TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown(t *testing.
 		t.Errorf("the searches give %s", got)
 	}
 
+	// The gateway went back to e0575b3 for the stretch that has the notice.
+	s.beginMerge(s.next.runs[:1], true, func(ctx context.Context, runs []*run, keep func(posting)) error {
+		return keepUndated(ctx, runs, func(p posting) {
+			if p.list == coveredList && uint64(p.balance) <= held && held < p.position {
+				p.position = held
+			}
+			if p.list != noticeList(&notice) {
+				keep(p)
+			}
+		})
+	})
+	<-s.merges[len(s.merges)-1].done
+	must(t, s.endMerges())
+	if found, err := s.HasNotice(&notice, held); !errors.Is(err, ErrNotIndexed) {
+		t.Errorf("with a gap in the index, the search gives %v and %v", found, err)
+	}
+
 	// e0575b3 kept nothing of these three.
 	s.beginMerge(s.next.runs[:1], true, func(context.Context, []*run, func(posting)) error { return nil })
 	f.sealer.Seal()
@@ -71,5 +88,37 @@ func TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown(t *testing.
 	f.feedPatiently(t, s)
 	if got, want := search(), fmt.Sprintln(ErrNotIndexed, false, ErrNotIndexed, false, ErrNotIndexed); got != want {
 		t.Errorf("in an older index, the searches give %s", got)
+	}
+}
+
+func TestWhatAnOlderReleaseHasIndexedIsIndexedAgain(t *testing.T) {
+	f, hold := newFixture(100, 1), testnet.Transfer(1<<40, "1:1", "0:1", 1)
+	hold.HoldUntil = testnet.Start.Add(time.Hour).UnixNano()
+	held := f.sealer.Seal(f.writers[1].Bundle(hold)).Header.Position
+	f.sealer.Seal(f.writers[0].Bundle(ledger.Entry{Kind: ledger.Accept, Resolves: held, Reference: "booked"}))
+	for range 20 {
+		f.seal(100, 50)
+	}
+	dir, options := t.TempDir(), f.options(0)
+	options.Pace.Records = 200
+	s, err := Open(dir, options)
+	must(t, err)
+	f.feedPatiently(t, s)
+	s.beginMerge(s.next.runs[:1], false, func(ctx context.Context, runs []*run, keep func(posting)) error {
+		return mergeRuns(ctx, runs, func(p posting) {
+			if p.list != coveredList && p.list != referenceList("booked") {
+				keep(p)
+			}
+		})
+	})
+	<-s.merges[len(s.merges)-1].done
+	must(t, errors.Join(s.endMerges(), s.Close()))
+	s, err = Open(dir, options)
+	must(t, err)
+	defer s.Close()
+	f.sealer.Seal()
+	f.feedPatiently(t, s)
+	if page, err := s.WithReference("booked", 0, 10); len(page.Lines) != 1 {
+		t.Errorf("the search gives %+v and %v", page, err)
 	}
 }

@@ -31,6 +31,7 @@ type merge struct {
 
 // indexOf writes the run of a segment's postings, which are by position.
 func (s *Store) indexOf(from, to client.Cursor, origin uint64, postings []posting) (*run, error) {
+	postings = slices.Concat(postings, covering(from, to))
 	return writeRun(s.index, from, to, runLayout{origin: origin}, func(add func(posting)) error {
 		for _, i := range byList(postings) {
 			add(postings[i])

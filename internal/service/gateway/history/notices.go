@@ -8,9 +8,6 @@ import (
 
 // The notices to the processor are among the keyLists, and so outlast the horizon with Options.KeepUndated.
 
-// noticedList has the first event of each run that lists its notices. The runs of e0575b3 and before do not.
-var noticedList = keyLists + listOf(nil)
-
 func noticeList(e *ledger.Entry) uint64 {
 	return keyLists + listOf((&ledger.Entry{From: e.From, To: e.To, Reference: e.Reference}).Append(nil))
 }
@@ -26,11 +23,7 @@ func (s *Store) HasNotice(like *ledger.Entry, after uint64) (bool, error) {
 	if at, err := s.firstAt(noticeList(like), after, false, fits); at != 0 || err != nil {
 		return at != 0, err
 	}
-	since, err := s.firstAt(noticedList, 0, false, func(*Event) bool { return true })
-	if err == nil && (since == 0 || since > after) {
-		err = ErrNotIndexed
-	}
-	return false, err
+	return false, s.checkCovered(after)
 }
 
 // firstAt is first for only the position. An event beyond the horizon cannot be examined, and counts as wanted unless it must be.

@@ -85,9 +85,6 @@ func (s *Store) post(postings []posting, e *Event) []posting {
 			add(keyList(e.Key))
 		}
 	}
-	if had == 0 {
-		add(noticedList)
-	}
 	if e.IsNotice() && e.To.Processor == s.processor {
 		add(noticeList(&e.Entry))
 	}

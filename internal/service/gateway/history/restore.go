@@ -106,6 +106,9 @@ func (s *Store) load(chain []*logcache.Part) error {
 	if s.keepUndated && (s.next.origin != 0 || s.next.floor.Height > 0 && len(s.next.runs) == 0) {
 		return &logcache.Damage{Part: chain[0], Err: errors.New("the index lacks the holds before it")}
 	}
+	if err := s.dropIncomplete(); err != nil {
+		return err
+	}
 	err := s.replay()
 	for _, piece := range s.pieces {
 		if err != nil {

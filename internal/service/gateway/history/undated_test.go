@@ -56,7 +56,7 @@ func TestOnlyHoldsOutlastTheHorizon(t *testing.T) {
 			thinnedUpTo, surplus = r.To.Position, surplus+r.postings
 		}
 	}
-	marks, v := query{list: noticedList, limit: blocks}, s.view()
+	marks, v := query{list: coveredList, limit: blocks}, s.view()
 	must(t, s.search(&v, &marks))
 	for _, mark := range marks.found {
 		if mark.position <= thinnedUpTo {

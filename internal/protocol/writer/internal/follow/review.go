@@ -1,6 +1,12 @@
 package follow
 
-import "github.com/tidewater-ledger/tidewater/proof"
+import (
+	"errors"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
 
 // Review reads the processor's blocks again, from the head backwards. It can go on while the head is restarted.
 type Review struct{ walk }
@@ -22,5 +28,17 @@ func (r *Review) Height() uint64 { return r.at.Height }
 // Position returns the position after which every entry has been visited.
 func (r *Review) Position() uint64 { return r.at.Position }
 
+// Failure returns why a Review is stuck. It is nil if only the span was too long, so that Retry gets further.
+func (r *Review) Failure() error {
+	err := r.fetcher.Failure(r.fetch.gone)
+	if errors.Is(err, env.ErrGone) && r.length != 1 {
+		return nil
+	}
+	return err
+}
+
 // Retry has a Review that is stuck go on from where it is, with a single block, since a longer span may begin among pruned ones.
-func (r *Review) Retry() { r.fetch, r.server, r.length = nil, nil, 1 }
+func (r *Review) Retry() {
+	r.fetch, r.server, r.length = nil, nil, 1
+	r.env.WakeAfter(time.Millisecond)
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -36,21 +37,24 @@ func (l *letter) Code(c *canon.Codec) {
 }
 
 // secrets has one generation's secret, which is a signature by the long-term key that is never shown. Ed25519 gives all who
-// hold that key the same one. It is asked for once, even if that fails, since a validator could have an HSM asked without end.
+// hold that key the same one. After a failure it is not asked for again at once, since a validator could have an HSM asked without end.
 type secrets struct {
 	generation uint64
 	key        keys.Public
 	secret     keys.Signature
 	err        error
+	askedAt    time.Time
 }
 
-func (c *secrets) derive(config *env.Config, generation uint64, longTerm keys.Signer) bool {
+func (c *secrets) derive(e *env.Env, generation uint64, longTerm keys.Signer) bool {
+	const retryAfter = 25 // units
+	config := &e.Config
 	if longTerm == nil {
 		return false
 	}
-	if c.generation != generation || c.key != longTerm.Public() {
+	if c.generation != generation || c.key != longTerm.Public() || c.err != nil && e.Now.Sub(c.askedAt) >= retryAfter*e.Unit {
 		message := canon.Sum("forward-secret", config.Founding.Network[:], canon.Encode(&ledger.BundleID{Processor: config.Processor, Generation: generation}))
-		c.generation, c.key = generation, longTerm.Public()
+		c.generation, c.key, c.askedAt = generation, longTerm.Public(), e.Now
 		c.secret, c.err = longTerm.SignMessage(message[:])
 	}
 	return c.err == nil

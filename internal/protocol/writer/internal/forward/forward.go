@@ -85,7 +85,7 @@ func (f *Forwarder) Receive(m *wire.Forward) {
 }
 
 func (f *Forwarder) hasSecret() bool {
-	return f.secrets.derive(&f.env.Config, f.generation(), f.Generation.LongTerm())
+	return f.secrets.derive(f.env, f.generation(), f.Generation.LongTerm())
 }
 
 // Active reports whether the Writer leaves its work to the holder, and so must not take the generation.
@@ -96,6 +96,9 @@ func (f *Forwarder) Active() bool {
 
 // Settle acts on the blocks that have been learnt. It must come before the queue is checked.
 func (f *Forwarder) Settle() {
+	if f.env.Config.Forward && f.Head.Current() && f.secrets.generation != f.generation() && f.Head.Roster().Protocol >= ledger.Protocol4 {
+		f.hasSecret() // an HSM may be down by the time that it is needed
+	}
 	if !f.Generation.Held() {
 		f.Pending.DropGuests()
 		clear(f.heard)

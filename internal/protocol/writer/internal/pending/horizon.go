@@ -90,26 +90,36 @@ func (s *Set) takeRipe() (ripe []earlyRequest) {
 		if !s.ripe(r.entries) {
 			return false
 		}
-		ripe, e.entries = append(ripe, r), e.entries-len(r.entries)
-		for i := range r.entries {
-			key := r.entries[i].Key
-			e.keys[key]--
-			if e.keys[key] == 0 {
-				delete(e.keys, key)
-			}
-		}
+		ripe = append(ripe, r)
+		e.forget(r)
 		return true
 	})
 	return ripe
 }
 
+// forget stops counting a request that is being removed.
+func (e *early) forget(r earlyRequest) {
+	e.entries -= len(r.entries)
+	for i := range r.entries {
+		key := r.entries[i].Key
+		e.keys[key]--
+		if e.keys[key] == 0 {
+			delete(e.keys, key)
+		}
+	}
+}
+
 // abandon returns a Pending answer for every entry that is held back.
 func (e *early) abandon() (answers []env.Answer) {
 	for _, r := range e.requests {
-		for i := range r.entries {
-			result := env.Result{Key: r.entries[i].Key, Status: env.Pending}
-			answers = append(answers, env.Answer{Request: r.request, Index: i, Result: result})
-		}
+		answers = r.appendPending(answers)
+	}
+	return answers
+}
+
+func (r earlyRequest) appendPending(answers []env.Answer) []env.Answer {
+	for i := range r.entries {
+		answers = append(answers, env.Answer{Request: r.request, Index: i, Result: env.Result{Key: r.entries[i].Key, Status: env.Pending}})
 	}
 	return answers
 }

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -55,8 +56,8 @@ func (rs *Reads) Returns(request, payment, after, through uint64) {
 		if list.usedAt = rs.env.Now; list.up == nil && list.top.Position < through {
 			list.up, list.nextTop = rs.parts.Fetcher.NewReview(), head.Cursor().Mark()
 		}
-		if !list.grow(q) {
-			return env.Reply{Err: env.ErrUnavailable}, true
+		if err := list.grow(q); err != nil {
+			return env.Reply{Err: err}, true
 		}
 		if list.down.Position() > after || list.top.Position < through {
 			return env.Reply{}, false
@@ -82,27 +83,40 @@ func (list *returnList) find(q returnsOf, end uint64) []env.Return {
 }
 
 // grow goes on towards the start of a read, and towards nextTop. It fails if no validator gives the blocks.
-func (list *returnList) grow(q returnsOf) bool {
+func (list *returnList) grow(q returnsOf) error {
 	if list.up != nil {
-		if !list.step(list.up, list.top.Height, q) {
-			return false
+		if err := list.step(list.up, list.top.Height, q); errors.Is(err, env.ErrGone) && list.up.Position() <= q.after { // what lies below the gap is of no more use
+			list.top, list.down, list.up = list.nextTop, list.up, nil
+			list.dropUpTo(list.down.Position())
+			return nil
+		} else if err != nil {
+			return err
 		}
 		if list.up.Height() <= list.top.Height {
 			list.top, list.up = list.nextTop, nil
 		}
 	}
-	return list.down.Position() <= q.after || list.step(list.down, 0, q)
+	if list.down.Position() <= q.after {
+		return nil
+	}
+	return list.step(list.down, 0, q)
 }
 
-func (list *returnList) step(review *follow.Review, floor uint64, q returnsOf) bool {
+func (list *returnList) step(review *follow.Review, floor uint64, q returnsOf) error {
 	if review.Step(floor, list.add); list.size > maxListedReturns {
 		list.narrow(q)
 	}
 	if review.Stuck() {
-		review.Retry()
-		return false
+		defer review.Retry()
+		return review.Failure()
 	}
-	return true
+	return nil
+}
+
+func (list *returnList) dropUpTo(position uint64) {
+	for payment, returns := range list.byPayment {
+		list.byPayment[payment] = slices.DeleteFunc(returns, func(r env.Return) bool { return r.Position <= position })
+	}
 }
 
 // narrow keeps what one read needs or, if even that is too much, the first of it.
