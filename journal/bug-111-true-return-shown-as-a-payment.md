@@ -12,6 +12,12 @@ and then to the first of its returns. A fetch passes over whoever has lied about
 
 **Tests.** `TestNoNumberOfFalseReturnsHidesATrueOne`, `TestASearchForReturnsAsksALiarOnceAndGoesOnAfterAFailure` and `TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw`.
 
-**Left.** If every validator says that it lacks the payment's block, the gateway still warns and shows a plain payment. The Go feed gives `Returns` unjudged.
+If every validator says that it lacks the blocks, there will never be a verdict. The first fix then showed a plain payment. Now the event has `unchecked_returns`,
+a camt.053 has the code `unchecked`, and no message is delivered. Waiting for ever was not chosen, since any payer could then stop the events by naming a pruned position.
+`TestEventsSayWhatNoValidatorGives` shows it.
+
+**Left.** The Go feed gives `Returns` unjudged, and `Client.IsReturn` judges it. Judging in the feed was designed, and not built. A verdict needs a client that has reached the present,
+and the client reaches it only as fast as the feed takes blocks. So it would have to drop the blocks, judge, and learn them again, for each old return, and would submit nothing meanwhile.
+Any payer could cause that with one cent. A `History` also needs each entry as it was logged.
 
 **Cost.** Events wait while no archive answers. Behind two million returns, each old payment that is returned takes a reading of its own.

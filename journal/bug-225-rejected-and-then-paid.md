@@ -10,7 +10,7 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 Two other ways were weighed. Logging the transaction as expired spends its identifiers, which the guide promises not to do. Answering `PDNG` leaves a payment to an unknown bank open for ever.
 
-Faults that can only go away, such as `AG09` for an answer before its recall, are not logged: no earlier copy can have been found sound.
+Faults that can only go away were not logged at first, which was wrong: see [416](bug-416-rejected-and-paid-by-a-waiting-copy.md).
 
 **Test.** `TestInstantPayments`, part "unlisted at one gateway", and `TestARecallThatWaitsAtOneGatewayIsNotLoggedAfterAnotherHasRejectedIt`.
 

@@ -10,7 +10,9 @@ A paid key got `future_key` at one whose clock was slow, just after a start.
 **Fix.** Every refusal that rests on the log's state is in `client/objections.go`. It stands only if a seal younger than the request lacks the key, and the reason still holds then.
 Until then the entry is pending, and not submitted. `Submit`, which cannot wait, gives `ErrOverloaded` while the client is behind.
 
-**Test.** `TestNoAnswerContradictsAnother`.
+Returns and rotations still checked dates by themselves, before that. They now call `Client.Refusal`, which is the same code, and its error names the entry that is new.
+
+**Tests.** `TestNoAnswerContradictsAnother` and `TestLoggedKeysThatAreDatedAheadKeepTheirAnswersAtAHorizon`.
 
 **Cost.** Such a refusal takes a seal longer, and does not come in a stall.
 

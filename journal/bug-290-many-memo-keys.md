@@ -10,4 +10,7 @@ A model that played a faulty member found it. After 4,096 rotations, 1,000 unrea
 
 **Test.** `TestAMemoIsTriedOnlyWithTheKeysOfItsTime`.
 
-**Left.** The log's list of memo keys has no positions. So entries from before a gateway's start are still tried with every key.
+The log's list of memo keys has no positions, so entries from before a gateway's start are still tried with every key. That was slow because a key remembered 4,096 shared secrets,
+and one processor can have 4,097 keys. It now remembers 131,072, in up to about 16 MB: see `TestAllKeysOfOneProcessorNeedOneAgreementEach`.
+
+**Left.** Such an entry still costs one failed decryption for each key.

@@ -8,6 +8,9 @@ A model that checked its record of requests found it. The key of a paid return o
 
 **Fix.** A chain that has a logged key is not judged, and gets the answer of any retry.
 
-**Test.** `TestNoAnswerContradictsAnother`.
+The first fix asked only the client's index, and let the refusal stand after any error. It missed a client that was behind, a request with no wait, and a return that named no payment.
+The key is now looked up in the log. A pacs.004 that fits no payment has its `RtrId` looked up too.
 
-The fix costs nothing.
+**Tests.** `TestNoAnswerContradictsAnother`, and `TestInstantPayments`, part "checks that are new".
+
+**Cost.** `not_returnable` takes a seal longer. In a stall the return is `pending`.

@@ -18,6 +18,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -216,5 +217,18 @@ func TestAGatewayThatIsLearningSendsAPayeeOn(t *testing.T) {
 	refused(t, c, "POST", messages+"?wait=3s", strings.NewReader(pacs008(credit(1, tag("UETR", uuid.NewString()), "1", ""))), api.Learning, "")
 	if time.Since(asked) < 3*time.Second {
 		t.Error("it did not let a payment wait")
+	}
+}
+
+func TestAnAcceptanceIsGivenBackBeforeItsPaymentLapses(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t), uuid.New()
+	hold := held(0, "0:1", "1:1", 1, 9*time.Second)
+	hold.Key = ledger.Key(uetr)
+	read[api.Balance](t, b.payee, "/v1/accounts/1:1?min_position=%d", pay(t, b.payer, hold)[0].Position)
+	defer b.halt()()
+	report, status := send(t, b.payee, "POST", messages+"?wait=2m", strings.NewReader(pacs002(uetr.String(), "ACSP", "")))
+	if report.Header.Get("Tidewater-Behind") != "true" && report.StatusCode != http.StatusServiceUnavailable || time.Now().After(hold.HoldUntil) {
+		t.Errorf("with %v left, the acceptance got %s %v %s", time.Until(hold.HoldUntil), report.Status, report.Header, status)
 	}
 }

@@ -73,7 +73,7 @@ func TestEveryQueuedMessageIsSubmitted(t *testing.T) {
 func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t)
-	first := b.another(t, &b.Gateways[0], "--standby")
+	first := b.another(t, &b.Gateways[0], "--standby", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n"))
 	other := callerOf(b.another(t, &b.Gateways[0], "--standby", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:91\nQUAYIE2D,1:90\n")))
 	awaitPath(t, callerOf(first), "/readyz")
 	awaitPath(t, other, "/readyz")
@@ -83,8 +83,7 @@ func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	zoned := regexp.MustCompile("<CreDtTm>[^<]*").ReplaceAllString(local, "<CreDtTm>2026-03-02T09:00:00+01:00")
 
 	routed := sample(t, "pacs.008.routed", "</SttlmMtd>", "</SttlmMtd>"+account("SttlmAcct", "0:90"), "40.00", "1")
-	b.begin(t, callerOf(first), routed)
-	b.send(t, b.payee, pacs002(routedUETR, "ACSP", ""))
+	resolve(t, b.payee, answerTo(1, b.begin(t, callerOf(first), routed), "accept"))
 	one := regexp.MustCompile("(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>").FindString(routed)
 	two := strings.NewReplacer(one, one+strings.NewReplacer(routedUETR, uuid.NewString(), "TX-4", "TX-5").Replace(one), "<NbOfTxs>1", "<NbOfTxs>2").Replace(routed)
 	two = regexp.MustCompile("<TtlIntrBkSttlmAmt.*</TtlIntrBkSttlmAmt>").ReplaceAllString(two, "")

@@ -60,6 +60,7 @@ func (x *exchange) answer(ctx context.Context) error {
 				t.Entry.Kind, t.Details = ledger.Refuse, iso20022.Undeclared()
 			}
 			answering = append(answering, i)
+			x.due.Store(min(x.due.Load(), payment.HoldUntil))
 		}
 	}
 	answering = x.withoutContradictions(answering)

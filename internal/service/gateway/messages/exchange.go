@@ -3,7 +3,9 @@ package messages
 import (
 	"cmp"
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -15,10 +17,11 @@ import (
 // goes wrong leaves a status pending, and the sender asks again.
 type exchange struct {
 	*Service
-	postponed []int  // see mayEncrypt
-	queued    bool   // so nobody waits for the statuses
-	refused   bool   // see recallRefused
-	arrived   uint64 // how far the gateway had seen the log when the message came
+	postponed []int        // see mayEncrypt
+	queued    bool         // so nobody waits for the statuses
+	refused   bool         // see recallRefused
+	arrived   uint64       // how far the gateway had seen the log when the message came
+	due       atomic.Int64 // when the first of the open holds that it answers lapses
 
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
@@ -34,6 +37,7 @@ func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message, arrived u
 		outcomes: make([]outcome, len(m.Transactions)), caughtUp: sync.OnceValue(func() error { return s.CatchUp(ctx) }),
 		placed: make([]bool, len(m.Transactions)), disputable: make([]bool, len(m.Transactions)),
 	}
+	x.due.Store(math.MaxInt64)
 	for i, t := range x.transactions {
 		if !t.Identified {
 			x.statuses[i] = iso20022.Rejection(t.Fault)

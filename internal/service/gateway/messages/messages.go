@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -147,7 +148,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	message, err := s.parse(ctx, who, data, now)
 	if err != nil {
 		if statuses := s.recallRefused(in.Request, message); statuses != nil {
-			return s.report(in.Request, message, statuses), nil
+			return s.report(in.Request, message, statuses, s.CheckCurrent), nil
 		} else if message != nil && s.IsLearning() {
 			return nil, call.Learning()
 		}
@@ -157,12 +158,13 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
+	x := s.exchangeOf(ctx, message, arrived)
+	inTime := func() *api.Problem { return s.CheckInTime(x.due.Load()) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
-		ctx, cancel = s.WhileCurrent(ctx)
+		ctx, cancel = view.While(ctx, inTime)
 		defer cancel()
 	}
-	x := s.exchangeOf(ctx, message, arrived)
 	if err := x.take(ctx, message.Family); errors.Is(err, context.Canceled) {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	} else if err != nil {
@@ -171,17 +173,17 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	if len(x.postponed) > 0 {
 		s.queue(&queued{in.Request, data, now, arrived, x.postponed})
 	}
-	return s.report(in.Request, message, x.statuses), nil
+	return s.report(in.Request, message, x.statuses, inTime), nil
 }
 
-func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []iso20022.Status) *xmlAnswer {
+func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []iso20022.Status, behind func() *api.Problem) *xmlAnswer {
 	if admission.Authorize(r, tokens.Read) != nil {
 		for i := range statuses {
 			statuses[i] = statuses[i].Discreet()
 		}
 	}
 	report := &xmlAnswer{ContentType: MediaType, Body: message.Report(statuses, time.Now())}
-	if slices.ContainsFunc(statuses, func(s iso20022.Status) bool { return !s.Final() }) && s.CheckCurrent() != nil {
+	if slices.ContainsFunc(statuses, func(s iso20022.Status) bool { return !s.Final() }) && behind() != nil {
 		report.Behind = "true"
 	}
 	return report

@@ -74,6 +74,7 @@ type KeyFile struct {
 	mu      sync.Mutex
 	running *rotation             // the last to begin, even if it is done
 	later   []*config.LongTermKey // the next keys of all that have begun
+	present *config.LongTermKey   // the last of those that the log has named, if any
 }
 
 // rotation is steps 2 and 3. It outlives the request that began it.
@@ -98,7 +99,7 @@ func Open(file string, key *config.LongTermKey, log *slog.Logger) (r *KeyFile, e
 }
 
 // Signers returns the keys to open a client with. Unless a rotation was unfinished at the start, or has begun since, next is nil.
-func (r *KeyFile) Signers() (first, next keys.Signer) {
+func (r *KeyFile) Signers() (present, next keys.Signer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.later) > 0 {
@@ -106,7 +107,7 @@ func (r *KeyFile) Signers() (first, next keys.Signer) {
 	} else if r.resumedNext != nil {
 		next = r.resumedNext
 	}
-	return watched(r.first, r.log), next
+	return watched(cmp.Or(r.present, r.first), r.log), next
 }
 
 // Start takes the client that has those keys, and goes on with an unfinished rotation.
@@ -292,6 +293,15 @@ func (r *KeyFile) finish(ctx context.Context, done *rotation) error {
 	logged, err := r.loggedKey(ctx, done.key)
 	if err != nil {
 		return err
+	}
+	return r.settle(done, logged)
+}
+
+func (r *KeyFile) settle(done *rotation, logged keys.Public) error {
+	if logged == done.next {
+		r.mu.Lock()
+		r.present = done.secret
+		r.mu.Unlock()
 	}
 	unlock, err := r.lock()
 	if err != nil {

@@ -63,3 +63,16 @@ func TestAKeyIsCopiedDespiteTheDraftOfAnEarlierTry(t *testing.T) {
 		}
 	}
 }
+
+func TestADeputyGetsTheKeyThatTheLogHasNamed(t *testing.T) {
+	r, posted, failed := openNew(t), newKey(), newKey()
+	for i, next := range []*config.LongTermKey{posted, failed} {
+		key := ledger.KeyOf(uint64(i))
+		r.later = append(r.later, next)
+		must(t, next.Write(r.path(nextSuffix, key)))
+		must(t, r.settle(&rotation{key: key, next: next.Public(), secret: next}, posted.Public()))
+	}
+	if present, _ := r.Signers(); present.Public() != posted.Public() {
+		t.Error("it gets another")
+	}
+}

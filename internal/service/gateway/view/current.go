@@ -61,6 +61,20 @@ func (v *View) NoteBehind(p *api.Problem) *api.Problem {
 // WhileCurrent returns a context that ends once the gateway is found not to be current, with that problem as its cause.
 // The first look is after RecheckEvery, so even a gateway that is behind already gets to do what it can.
 func (v *View) WhileCurrent(ctx context.Context) (context.Context, context.CancelFunc) {
+	return While(ctx, v.CheckCurrent)
+}
+
+// CheckInTime is CheckCurrent for work that is due at a time of the log. If that would pass before a cut is noticed, two missed seals suffice.
+func (v *View) CheckInTime(due int64) *api.Problem {
+	now, _ := v.Client.LogTime()
+	if lag, known := v.lag(); known && lag > v.MaxLag()*2/5 && time.Unix(0, due).Sub(now) < v.MaxLag() {
+		return api.Problemf(api.Unavailable, "this gateway has seen no seal for %v, and a payment is about to lapse; ask another", lag.Round(time.Second))
+	}
+	return v.CheckCurrent()
+}
+
+// While is WhileCurrent for any check.
+func While(ctx context.Context, check func() *api.Problem) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -70,7 +84,7 @@ func (v *View) WhileCurrent(ctx context.Context) (context.Context, context.Cance
 				return
 			case <-time.After(RecheckEvery):
 			}
-			if p := v.CheckCurrent(); p != nil {
+			if p := check(); p != nil {
 				cancel(p)
 			}
 		}

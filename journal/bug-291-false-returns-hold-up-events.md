@@ -1,0 +1,17 @@
+# False returns held up all of a payee's events
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**Found by** a model that played a faulty member. 20,000 transfers each named another position before the payee's horizon. Events slowed to about 150 a second.
+
+**Cause.** Each position took a round trip, in turn. The proof that a position is foreign speaks for its whole block, and was used for one position.
+
+**Fix.** The client remembers what is foreign in each such block, for recalls and receipts too. Events and statements ask for their next payments side by side. The same 20,002 events now take 0.5 s.
+
+Showing a transfer unchecked once a budget is spent was not chosen. A flood could then hide a true return, which is bug 111.
+
+**Test.** `TestOneAnswerShowsAllThatIsForeignInABlock`.
+
+**Cost.** Up to about 16 MB of memory.
+
+**Left.** Each old block that a payer names is still read once, within the key's quota. That was not measured on a long log.
