@@ -88,7 +88,8 @@ func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	two := strings.NewReplacer(one, one+strings.NewReplacer(routedUETR, uuid.NewString(), "TX-4", "TX-5").Replace(one), "<NbOfTxs>1", "<NbOfTxs>2").Replace(routed)
 	two = regexp.MustCompile("<TtlIntrBkSttlmAmt.*</TtlIntrBkSttlmAmt>").ReplaceAllString(two, "")
 
-	resume := b.queueAt(t, callerOf(first), zoned, two)
+	resume := b.queueAt(t, callerOf(first), zoned)
+	b.exchange(t, callerOf(first), messages+"?wait=0s", []byte(two))
 	b.Pause(&first.Process)
 	resume()
 	for message, statuses := range map[string]string{local: "RJCT DT01 RJCT DT01", two: "ACSC RJCT FF01"} {

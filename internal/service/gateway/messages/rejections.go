@@ -25,7 +25,7 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 	if isRouted(t) {
 		codes = []string{iso20022.WrongAccount, iso20022.Forbidden}
 	} else if t.Entry.Amount == 0 && t.Answer == "" { // a recall
-		codes = []string{iso20022.NotReturnable, iso20022.NoOriginal}
+		codes = []string{iso20022.NotReturnable}
 	}
 	debtor := t.Debtor
 	if !t.FromRouted { // a pain.001 gives that account outside the transaction
@@ -38,7 +38,9 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 		}
 	}
 	for _, code := range codes {
-		add(code, debtor)
+		if add(code, debtor); code == iso20022.NotReturnable {
+			add(iso20022.NoOriginal, "") // a recall has no accounts without its payment
+		}
 	}
 	if t.SettledOn != "" {
 		add(iso20022.BadFormat, debtor+t.SettledOn)
