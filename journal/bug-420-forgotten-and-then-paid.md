@@ -13,3 +13,4 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Tests.** `TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy`, `TestAGatewayThatDoesNotRunHoldsNoCopyUntilTheRequestIsSentAgain`, and two in `sdk/typescript/test/gateway.test.ts`. They were seen to fail without the fix. Two old cases in Go and one in TypeScript required `forgotten` on one gateway's word. They now require that the other is heard.
 
 **Cost.** A forgotten key is sent to the standbys, which makes one with a longer horizon the writer, and pays the key if it was never logged. While a standby is silent, the key stays `pending`.
+That held up the outbox's other rows. Its relay asks the others by itself, so it sets TypeScript's `oneHorizon`.

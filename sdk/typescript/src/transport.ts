@@ -17,6 +17,11 @@ export interface GatewayOptions {
   attemptMs?: number;
   /** How long a stream of events may be silent. A healthy one says something every 15 s. The default is 45 s. */
   silenceMs?: number;
+  /**
+   * Takes one gateway's `forgotten`, or its refusal for its horizon, without waiting for the others. It is off since another
+   * may yet pay that key. Turn it on if you ask them yourself, as the outbox does. See journal/bug-420-forgotten-and-then-paid.md.
+   */
+  oneHorizon?: boolean;
   /** Is told of each failure that will be retried, for logs and metrics. */
   onRetry?: (error: unknown) => void;
   fetch?: typeof fetch;
@@ -109,9 +114,9 @@ export class Transport {
     return `${Math.min(Math.ceil((2 * this.attemptMs) / 3), LONGEST_WAIT_MS)}ms`;
   }
 
-  /** The places of all the gateways, for `exchange`. */
-  get gateways(): number[] {
-    return [...this.urls.keys()];
+  /** The places of the gateways that must agree that a key or a position is beyond their horizons, from the one that is asked first. */
+  inTurn(first: number): number[] {
+    return this.options.oneHorizon ? [first] : this.urls.map((_, i) => (first + i) % this.urls.length);
   }
 
   /**
@@ -132,10 +137,6 @@ export class Transport {
       }
     }
     throw refusal;
-  }
-
-  private inTurn(first: number): number[] {
-    return this.gateways.map((i) => (first + i) % this.urls.length);
   }
 
   private async exchangeWith<T>(gateway: number, request: Request, signal: AbortSignal, read: Reader<T>): Promise<T> {

@@ -5,7 +5,7 @@ import pg from "pg";
 import { Gateway, Refusal } from "@tidewater-ledger/client";
 
 const [urls, token] = [process.env.TIDEWATER_URL.split(","), process.env.TIDEWATER_TOKEN];
-const anyGateway = new Gateway({ url: urls, token });
+const anyGateway = new Gateway({ url: urls, token, oneHorizon: true });
 const eachGateway = urls.map((url) => new Gateway({ url, token, timeoutMs: 15_000 }));
 const db = new pg.Pool({ connectionTimeoutMillis: 10_000, query_timeout: 60_000 });
 const complain = (error) => console.error(error.message);
