@@ -20,10 +20,12 @@ const turnEntries = 8192
 
 // MaxPending suits a log that answers in well under a second. A slow one would take minutes over so many, and whatever was
 // accepted next would wait behind them all. So while an entry has waited for longer than lateAfter, a submission is accepted
-// only if its Backlog is less than a part of MaxPending. That part is never small, so a few entries that are stuck shut nobody out.
+// only if less than a part of MaxPending is pending, or its own Backlog is quiet. That part is never small, so a few entries that
+// are stuck shut nobody out. A Backlog that stays quiet goes ahead of the others.
 const (
 	lateAfter                = 2 * time.Second
 	latePart, leastWhileLate = 8, 1 << 16
+	quietBacklog             = 256
 )
 
 // MaxPending also suits entries of a few dozen bytes. So memos and profiles are accepted only while less than maxBulk of them are
@@ -85,10 +87,11 @@ type submission struct {
 	at     time.Time
 	of     *Backlog
 	answer func(index int, result Result)
+	quiet  bool // beside others that are not
 }
 
 func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
-	s := submission{len(entries), bulkOf(entries), now, cmp.Or(of, &b.shared), answer}
+	s := submission{count: len(entries), bulk: bulkOf(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.accept(&s); err != nil {
@@ -100,7 +103,7 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 
 // putLater accepts entries now, and puts them in the mail once prepare has finished them. If it fails, it must have them answered.
 func (b *inbox) putLater(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), prepare func() bool) error {
-	s := submission{len(entries), bulkOf(entries), now, cmp.Or(of, &b.shared), answer}
+	s := submission{count: len(entries), bulk: bulkOf(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.accept(&s); err != nil {
@@ -125,13 +128,13 @@ func (b *inbox) accept(s *submission) error {
 		return ErrOverloaded
 	case s.bulk > 0 && s.of.bulk.Load()+s.bulk > leastBulk && (b.bulk.Load() >= maxBulk || s.of.bulk.Load() >= maxBulk/2):
 		return ErrOverloaded
-	case int(s.of.entries.Load()) >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > lateAfter:
+	case s.of.entries.Load() >= quietBacklog && b.pending >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > lateAfter:
 		return ErrOverloaded
 	case b.pending == 0:
 		b.oldest = s.at
 	}
 	b.pending += s.count
-	s.of.entries.Add(int64(s.count))
+	s.quiet = s.of.entries.Add(int64(s.count)) <= quietBacklog && b.pending > turnEntries
 	b.weigh(s.of, s.bulk)
 	return nil
 }

@@ -8,6 +8,8 @@ A model that played a faulty member found it, in a network of one committee. Tra
 
 **Fix.** No honest leader gives less than an equal part of 256 KiB to each processor, so writers believe no less. A leader that then refuses their bundles raises the alarm.
 
-**Test.** `TestLeadersThatStateATinyShareDoNotThrottleAWriter`.
+With many processors that part is small. So a writer also counts the others' entries under recent headers, and believes no less than those can have left.
 
-**Left.** With many processors that part is small, and a liar can still hold writers to it. Updates do not show a writer how full the batches are.
+**Tests.** `TestLeadersThatStateATinyShareDoNotThrottleAWriter`, and `TestATinyShareIsNotBelievedWhileOthersLogLittle`, which fails without the count.
+
+**Left.** Headers show entries, and not bytes. While others log over a hundred in a block, a liar can still hold a writer to the equal part. To believe more would have writers overbook honest leaders that are full.

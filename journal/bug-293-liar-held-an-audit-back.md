@@ -2,12 +2,13 @@
 
 Date: 2027-01-08. Commit: e0575b3. Status: current.
 
-**Found** by a model that tested untried leads. Each trial of a validator that sent no blocks took longer, up to 32 s. One status port that overstates its height also stops the console's balances; that is still open.
+**Found** by a model that tested untried leads. Each trial of a validator that sent no blocks took longer, up to 32 s. One status port that overstates its height also stopped the console's balances.
 
-**Cause.** A validator's time doubled at each silence, although others served at once.
+**Cause.** A validator's time doubled at each silence, although others served at once. The console asked only for the height that one port gave.
 
-**Fix.** Once one has served a block, those that were silent for it get no more time than that one.
+**Fix.** Once one has served a block, those that were silent for it get no more time than that one. While one is known to serve, another has 0.5 s, eight times for each block.
+If more validators lack a height than may lie, the console tries the heights that they give.
 
-**Test.** `TestASilentLiarEarnsNoMoreTime`. `TestOnePortThatOverstatesItsHeightStopsNoLookUp` is expected to fail.
+**Tests.** `TestASilentLiarEarnsNoMoreTime`, `TestTheTrialOfASilentValidatorIsShort` and `TestOnePortThatOverstatesItsHeightStopsNoLookUp` fail without the fixes.
 
-**Cost.** A slow honest validator is not waited for while a quicker one serves. Each trial of a silent one still takes 4 s: in one run of 150 s, 17 of 183 calls for settlement got 503.
+**Cost.** A slow honest validator is not waited for while a quicker one serves. In a run of 150 s, 6 of 193 calls for settlement got 503, and 17 of 183 before the short trials. By reading, that is each survey, which still waits 4 s for a silent one.

@@ -7,12 +7,10 @@
 package accounts
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -41,7 +39,7 @@ type Mirror struct {
 	// held is the sum of the holds that were open when the checkpoint's scan began, and of the changes since.
 	held map[uint32]int64
 	// holds is found in the same way, and also has those that are payable to the processor.
-	holds chain.HoldSum
+	holds holdList
 	// missing has the chunks that have yet to be added, by their index in the manifest.
 	missing map[int]chain.ChunkInfo
 
@@ -62,7 +60,7 @@ type chunk struct {
 func newMirror(processor ledger.ProcessorID, book *ledger.Book) *Mirror {
 	m := &Mirror{
 		processor: processor,
-		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{}, holds: chain.HoldSum{},
+		held:      map[uint32]int64{}, missing: map[int]chain.ChunkInfo{},
 		frozen: map[uint32]bool{}, embargoed: map[uint32]bool{},
 	}
 	if book == nil { // it had not joined yet
@@ -139,7 +137,7 @@ func (m *Mirror) AddChunk(index int, data []byte) error {
 		}
 		for _, hold := range holds {
 			m.changeHeld(hold.From, hold.Amount)
-			m.holds.Toggle(hold)
+			m.holds.toggle(hold)
 		}
 	} else {
 		c := &m.chunks[info.Start/chain.ChunkAccounts]
@@ -168,7 +166,9 @@ func (m *Mirror) Apply(u *proof.Update) error {
 	u.EachWithCredits(func(l *ledger.Logged) {
 		l.Changes(change)
 		l.HeldChanges(changeHeld)
-		m.holds.AddEntry(l)
+		if l.Outcome == ledger.Held || l.EndsHold() {
+			m.holds.toggle(l.Hold)
+		}
 		if l.Outcome != ledger.Posted || m.height <= m.booksHeight {
 			return
 		}
@@ -254,28 +254,19 @@ func (m *Mirror) Balance(account uint32) ledger.Balance {
 func (m *Mirror) Embargoed(account uint32) bool { return m.embargoed[account] }
 
 // OpenHolds returns how many holds are open from or to the processor.
-func (m *Mirror) OpenHolds() int { return len(m.holds) }
+func (m *Mirror) OpenHolds() int { return m.holds.count }
 
 // Holds returns the first open holds after a position that are from or to the processor, by position. If on is not nil,
 // they are only those that have set aside that account's money.
 func (m *Mirror) Holds(on *ledger.Account, after uint64, limit int) []ledger.Hold {
 	var first []ledger.Hold
-	last := uint64(math.MaxUint64) // no hold beyond it can be among them
-	trim := func() {
-		slices.SortFunc(first, func(a, b ledger.Hold) int { return cmp.Compare(a.Position, b.Position) })
-		if len(first) > limit {
-			first, last = first[:limit], first[limit].Position
+	for hold := range m.holds.after(after) {
+		if len(first) == limit {
+			break
+		} else if on == nil || hold.From == *on {
+			first = append(first, hold)
 		}
 	}
-	for position, hold := range m.holds {
-		if position <= after || position >= last || on != nil && hold.From != *on {
-			continue
-		}
-		if first = append(first, hold); len(first) > 2*limit {
-			trim()
-		}
-	}
-	trim()
 	return first
 }
 

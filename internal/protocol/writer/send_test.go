@@ -325,3 +325,31 @@ func TestLeadersThatStateATinyShareDoNotThrottleAWriter(t *testing.T) {
 		t.Errorf("they took %v", took)
 	}
 }
+
+func TestATinyShareIsNotBelievedWhileOthersLogLittle(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Processors: 200})
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if booking, ok := m.(*wire.Booking); ok {
+			booking.Share = 1
+		}
+		return m
+	}
+	u := w.start()
+	u.commit(pay(1, 1))
+	if took := w.await(u.submit(payments(2, 5000)...)); took > 10*round {
+		t.Errorf("they took %v", took)
+	}
+}
+
+func TestAHurriedSubmissionGoesAheadOfTheQueue(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Edit: func(g *ledger.Genesis) { g.Quota.BatchWork = 192 << 10 }})
+	u := w.start()
+	u.commit(pay(1, 1))
+	u.submit(payments(3, 200_000)...)
+	w.run(round)
+	results := u.submit(pay(2, 1))
+	u.Hurry(u.requests)
+	if took := w.await(results); took > 10*round {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -260,7 +261,7 @@ func TestLengthsAloneCrowdOutNoAnswer(t *testing.T) {
 }
 
 func TestASubnetIsOneHost(t *testing.T) {
-	host := func(address string) netip.Addr { return hostAt(netip.MustParseAddr(address)) }
+	host := func(address string) netip.Addr { return connlimit.Host(netip.MustParseAddr(address)) }
 	if host("2001:db8::1") != host("2001:db8::ffff:2") || host("::ffff:192.0.2.1") != host("192.0.2.1") {
 		t.Error("one machine can pass for many")
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -68,7 +69,7 @@ func (l *lobby) expect(roster *ledger.Roster) {
 	for _, id := range roster.Fleet {
 		v := &roster.Validators[id]
 		if address, err := netip.ParseAddrPort(v.Address); err == nil && !l.lastHost[v.Identity].IsValid() {
-			l.place(v.Identity, hostAt(address.Addr()))
+			l.place(v.Identity, connlimit.Host(address.Addr()))
 		}
 	}
 }
@@ -117,18 +118,7 @@ func (l *lobby) holds(c *net.TCPConn) bool {
 	return slices.Contains(l.byHost[hostOf(c)], c)
 }
 
-func hostOf(c *net.TCPConn) netip.Addr {
-	address, _ := c.RemoteAddr().(*net.TCPAddr)
-	return hostAt(address.AddrPort().Addr())
-}
-
-// hostAt takes an IPv6 subnet for one host, since one machine can use all of its addresses.
-func hostAt(address netip.Addr) netip.Addr {
-	if address = address.Unmap(); address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().Addr()
-	}
-	return address
-}
+func hostOf(c *net.TCPConn) netip.Addr { return connlimit.HostOf(c.RemoteAddr()) }
 
 // enter turns away a host that has spent its allowance, before anything more is spent on it.
 func (l *lobby) enter(c *net.TCPConn) error {

@@ -300,7 +300,7 @@ func (n *node) receive(from wire.Peer, m wire.Message, size int) {
 	} else if shares.Takes(m) {
 		n.coded.put(input{from: from, message: m, size: size})
 	} else {
-		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(m)})
+		n.inbox.put(input{from: from, message: m, size: size, cost: n.precheck(from, m)})
 	}
 }
 
@@ -311,7 +311,10 @@ func (n *node) isArchive(peer wire.Peer) bool {
 // precheck checks the signatures of a message's bundles if a thread is spare, and says how long that took.
 // One thread is always left to the loop, or a flood of signatures would starve it. What is not checked
 // here the core checks if it needs to, at the expense of the sender's place in the inbox.
-func (n *node) precheck(m wire.Message) time.Duration {
+func (n *node) precheck(from wire.Peer, m wire.Message) time.Duration {
+	if _, passedOn := m.(*wire.Submit); passedOn && from.Role == wire.Validator {
+		return 0 // no quota bounds those, and the core checks none that it has already, or that is spent
+	}
 	bundles := wire.Bundles(m)
 	// A round's proposals come all at once. The core checks small ones together, and after its urgent messages.
 	const worthAThread = 128

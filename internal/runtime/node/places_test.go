@@ -201,3 +201,10 @@ func TestSlowConnectionsOfAKeyKeepAQuickOneWaitingOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayWaitsForNoClient(t *testing.T) {
+	t.Parallel()
+	f, stuck := deafAuditors(t, false)
+	eventually(t, "they hold every place", func() bool { return stuck.Load() == maxAnswers })
+	ask[*wire.Blocks](f.connect(f.Identities[1]), &wire.GetBlocks{From: 1, Count: 1})
+}

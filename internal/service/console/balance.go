@@ -67,13 +67,13 @@ func (ts *tallies) keep(t tally, shown bool) {
 // but never short of an earlier answer.
 // The amount is -1 for an account that had not been opened at that position.
 func (r *reader) balance(ctx context.Context, roster *ledger.Roster, height uint64, account ledger.Account) (amount int64, position uint64, err error) {
-	block, sealer, err := r.block(ctx, roster, height)
+	block, sealer, err := r.lastBlock(ctx, roster, height)
 	if err != nil {
 		return 0, 0, err
 	} else if roster.After(len(sealer.Amendments)).Hash != sealer.Hash {
 		roster = sealer
 	}
-	t := r.fromGenesis(account)
+	t, height := r.fromGenesis(account), block.Header.Height
 	last, shown := r.tallies.recall(account)
 	if checkpoint := block.Header.Checkpoint; last.height > checkpoint.Height {
 		t = last

@@ -137,7 +137,7 @@ func (c *Console) lastBlock(ctx context.Context) (*proof.Block, *ledger.Roster, 
 	var roster *ledger.Roster
 	var height uint64
 	c.with(func(p *picture) { roster, height = p.roster, p.height })
-	return c.reader.block(ctx, roster, height)
+	return c.reader.lastBlock(ctx, roster, height)
 }
 
 // findTotals reads every processor's money from the tips of the last block, so all are of one position.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
@@ -45,12 +44,13 @@ func TestOnePortThatOverstatesItsHeightStopsNoLookUp(t *testing.T) {
 	go func() {
 		for pause(ctx, 20*time.Millisecond) {
 			for _, id := range n.Roster.Fleet {
-				c.reader.receive(id, &wire.Blocks{Request: c.reader.requests.Load(), Blocks: []*proof.Block{head}})
+				c.reader.receive(id, &wire.Blocks{Request: c.reader.requests.Load(), Height: head.Header.Height, Blocks: []*proof.Block{head}})
 			}
 		}
 	}()
-	_, _, err := c.lastBlock(ctx)
-	expected.Require(t, err == nil, "the look-up gives %v", err)
+	if _, _, err := c.lastBlock(ctx); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAPortPassesOnlyFromAValidatorThatHasLeft(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/inflow"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
@@ -35,6 +36,7 @@ type reader struct {
 	founding *ledger.Roster
 	pool     *mesh.Pool
 	send     func(wire.Message, ...ledger.ValidatorID) // the pool's
+	link     inflow.Link                               // the pool
 	requests atomic.Uint64
 	waiting  sync.Map // request number → chan answer
 	routes   sync.Map // has each routesCall, since Routes carry no number
@@ -54,7 +56,7 @@ type answer struct {
 func newReader(trust proof.Trust, key *keys.Private) *reader {
 	r := &reader{founding: trust.Roster.After(0), trust: trust}
 	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: trust.Roster, Key: key, Receive: r.receive})
-	r.send = r.pool.Send
+	r.send, r.link = r.pool.Send, r.pool
 	return r
 }
 
@@ -204,9 +206,16 @@ func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, qu
 	// Those who have had their time are not among the witnesses that are asked at once, or the silent would take every place.
 	awaited, overdue := map[ledger.ValidatorID]bool{}, time.NewTicker(patience)
 	defer overdue.Stop()
+	var race inflow.Race
+	defer race.End()
 	for len(ids) > 0 || len(owing) > 0 {
-		for more := len(ids) > 0; more; more = len(ids) > 0 && len(q.witnesses) > 0 && len(awaited) < witnessesAtOnce {
+		arriving := false
+		if len(q.witnesses) == 0 { // or every answer is needed
+			_, arriving = race.Holds(time.Now())
+		}
+		for more := len(ids) > 0 && !arriving; more; more = len(ids) > 0 && len(q.witnesses) > 0 && len(awaited) < witnessesAtOnce {
 			owing[ids[0]], awaited[ids[0]] = true, true
+			race.Enter(r.link, time.Now(), ids[0], request)
 			r.send(m, ids[0])
 			ids = ids[1:]
 		}
@@ -223,6 +232,7 @@ func (r *reader) ask(ctx context.Context, q *inquiry, patience time.Duration, qu
 			}
 			delete(owing, a.from)
 			delete(awaited, a.from)
+			race.Leave(a.from, request)
 			if len(q.witnesses) > 0 {
 				ids, spare = append(ids, spare...), nil
 			} else {
@@ -262,13 +272,45 @@ func (r *reader) receipt(ctx context.Context, roster *ledger.Roster, position ui
 }
 
 // block returns a verified block, and the roster that sealed it.
-func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64) (block *proof.Block, roster *ledger.Roster, err error) {
+func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64) (*proof.Block, *ledger.Roster, error) {
+	return r.findBlock(ctx, shown, height, func(uint64) {})
+}
+
+// lastBlock is block for a height that one status port has claimed. If more validators have not got so far than may lie, it tries the heights
+// that they give, from the highest down. It goes below none that has been believed.
+func (r *reader) lastBlock(ctx context.Context, shown *ledger.Roster, claimed uint64) (block *proof.Block, roster *ledger.Roster, err error) {
+	r.mu.Lock()
+	believed, enough := r.last.Height, min(ledger.Faults(len(shown.Fleet))+1, maxAsked/3)
+	r.mu.Unlock()
+	for heights := []uint64{claimed}; len(heights) > 0 && block == nil; heights = heights[1:] {
+		var lower []uint64
+		asking, stop := context.WithCancel(ctx)
+		block, roster, err = r.findBlock(asking, shown, heights[0], func(reached uint64) {
+			if reached = max(reached, believed); reached >= heights[0] {
+				return
+			} else if lower = append(lower, reached); len(lower) == enough {
+				stop()
+			}
+		})
+		if stop(); len(heights) == 1 && len(lower) >= enough {
+			slices.Sort(lower)
+			slices.Reverse(lower)
+			heights = append(heights, slices.Compact(lower)...)
+		}
+	}
+	return block, roster, err
+}
+
+// findBlock tells reached of the height that each validator says it has come to.
+func (r *reader) findBlock(ctx context.Context, shown *ledger.Roster, height uint64, reached func(uint64)) (block *proof.Block, roster *ledger.Roster, err error) {
 	q := r.inquire(shown)
 	err = r.ask(ctx, q, hedge,
 		func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} },
 		func(from ledger.ValidatorID, m wire.Message) bool {
 			a, ok := m.(*wire.Blocks)
-			if !ok || len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Sealed) {
+			if !ok {
+				return false
+			} else if reached(a.Height); len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Sealed) {
 				return false
 			}
 			b := a.Blocks[0]

@@ -7,6 +7,7 @@ package admission
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -53,6 +54,7 @@ type Gate struct {
 	tokens      *tokens.Set
 	pool        *Pool
 	strangers   *connlimit.List
+	handshakes  *connlimit.Handshakes
 	noteBehind  func(*api.Problem) *api.Problem
 	authorities *certificate.Authorities // nil unless callers need certificates
 
@@ -65,7 +67,7 @@ type Gate struct {
 func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Problem) *Gate {
 	strangers := min(maxStrangers, limit/4)
 	return &Gate{
-		tokens: set, strangers: connlimit.New(strangers), noteBehind: noteBehind,
+		tokens: set, strangers: connlimit.New(strangers), handshakes: connlimit.NewHandshakes(), noteBehind: noteBehind,
 		// One place stays empty, since a stranger's connection is closed only once another has been accepted.
 		pool:    NewPool(defaultLimits(limit - strangers - 1)),
 		byToken: map[[sha256.Size]byte]*caller{}, visits: map[net.Conn]*visit{},
@@ -83,6 +85,13 @@ func (g *Gate) Note(c net.Conn, state http.ConnState) {
 		delete(g.visits, c)
 	}
 	g.strangers.Note(c, state)
+}
+
+// Ration makes strangers wait their turn for the costly part of a TLS handshake.
+func (g *Gate) Ration(settings *tls.Config) {
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, g.handshakes.Await(hello.Conn.RemoteAddr())
+	}
 }
 
 func (g *Gate) disown(c net.Conn) {
@@ -167,6 +176,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 		}
 		g.disown(c)
 		g.strangers.Excuse(c)
+		g.handshakes.Befriend(c.RemoteAddr())
 		g.visits[c] = &visit{caller: who}
 	}
 	g.visits[c].cancel = cancel

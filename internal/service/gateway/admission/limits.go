@@ -22,6 +22,7 @@ const (
 	Reads                 // of the client
 	Streams               // of events
 	Uploads               // bodies that are being read
+	BodyBytes             // of large bodies, until they are answered
 	MessageBytes          // of ISO 20022, until they are answered
 	QueuedBytes           // of those that were answered in a stall, until they are submitted
 	DrainedBytes          // of those, while they are being submitted
@@ -33,7 +34,7 @@ const (
 )
 
 var resourceNames = [resources]string{
-	"connections", "reads", "streams", "bodies that are still arriving", "bytes of messages that await answers",
+	"connections", "reads", "streams", "bodies that are still arriving", "bytes of large requests", "bytes of messages that await answers",
 	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read",
 	"small messages that are being read", "lines of pages that are being made or sent", "receipts",
 }
@@ -54,6 +55,7 @@ func defaultLimits(connections int) Limits {
 		Reads:        {All: 4096}, // as many as the client takes
 		Streams:      {All: 512},
 		Uploads:      {Each: 128},
+		BodyBytes:    {Each: 3 * api.MaxBody},
 		MessageBytes: {Each: 64 << 20},
 		QueuedBytes:  {Each: 64 << 20},
 		DrainedBytes: {Each: 2 << 20},

@@ -1,6 +1,8 @@
 package pending
 
 import (
+	"slices"
+
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -86,6 +88,35 @@ func (s *Set) PutBack(unlogged Entries) {
 		unlogged.Extend(s.queue)
 		s.queue, s.recalled = unlogged, true
 	}
+}
+
+// Hurry has a request's entries go ahead of the others, if they are still queued in a moment. Moving them copies the queue, so that
+// is done for many requests together.
+func (s *Set) Hurry(request uint64) {
+	if len(s.hurried) == 0 {
+		s.hurryAt = s.env.Now.Add(2 * s.env.Unit)
+	}
+	s.hurried[request] = true
+}
+
+func (s *Set) hurry() {
+	if len(s.hurried) == 0 || !s.env.Await(s.hurryAt) {
+		return
+	}
+	defer clear(s.hurried)
+	if !slices.ContainsFunc(s.queue.Waiters, func(w Waiter) bool { return s.hurried[w.request] }) {
+		return
+	}
+	var front, rest Entries
+	for i, entry := range ledger.Entries(s.env.Config.Processor, s.queue.Payload) {
+		if w := s.queue.Waiters[i]; s.hurried[w.request] {
+			front.add(entry, w)
+		} else {
+			rest.add(entry, w)
+		}
+	}
+	front.Extend(rest)
+	s.queue = front
 }
 
 // Voided notes that no bundle whose entries were put back can be logged any more.
