@@ -14,4 +14,4 @@ A token's large bodies wait their turn beyond 48 MiB. Holds are kept in sorted p
 **Cost.** A burst of large memos gets 429 sooner.
 
 **Left.** The same sixteen clients now bring it to about 400 MB, and to 586 with the first rule alone. Several tokens, or bodies that state no length, can still take more.
-An open hold takes about 45 bytes, where it took 130, and only the payers' quotas bound their number.
+An open hold takes about 45 bytes, and the four million now bring it to 365 MB. Only the payers' quotas bound their number.

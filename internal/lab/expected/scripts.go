@@ -48,5 +48,4 @@ var Scripts = []Script{
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 	{Bug: 271, Path: "leads/restored-fleet-misses-a-survivor.py"},
-	{Bug: 297, Path: "stress/others-holds-fill-a-gateway.py", Heavy: true},
 }

@@ -349,7 +349,7 @@ func TestAHurriedSubmissionGoesAheadOfTheQueue(t *testing.T) {
 	w.run(round)
 	results := u.submit(pay(2, 1))
 	u.Hurry(u.requests)
-	if took := w.await(results); took > 10*round {
+	if took := w.await(results); took > time.Duration(w.State.Params().Window+4)*round { // a window is booked already
 		t.Errorf("it took %v", took)
 	}
 }

@@ -280,7 +280,7 @@ func (r *reader) block(ctx context.Context, shown *ledger.Roster, height uint64)
 // that they give, from the highest down. It goes below none that has been believed.
 func (r *reader) lastBlock(ctx context.Context, shown *ledger.Roster, claimed uint64) (block *proof.Block, roster *ledger.Roster, err error) {
 	r.mu.Lock()
-	believed, enough := r.last.Height, min(ledger.Faults(len(shown.Fleet))+1, maxAsked/3)
+	believed, enough := max(r.last.Height, 1), min(ledger.Faults(len(shown.Fleet))+1, maxAsked/3)
 	r.mu.Unlock()
 	for heights := []uint64{claimed}; len(heights) > 0 && block == nil; heights = heights[1:] {
 		var lower []uint64
@@ -301,7 +301,7 @@ func (r *reader) lastBlock(ctx context.Context, shown *ledger.Roster, claimed ui
 	return block, roster, err
 }
 
-// findBlock tells reached of the height that each validator says it has come to.
+// findBlock tells reached of the height that each validator gives which lacks the block.
 func (r *reader) findBlock(ctx context.Context, shown *ledger.Roster, height uint64, reached func(uint64)) (block *proof.Block, roster *ledger.Roster, err error) {
 	q := r.inquire(shown)
 	err = r.ask(ctx, q, hedge,
@@ -310,7 +310,10 @@ func (r *reader) findBlock(ctx context.Context, shown *ledger.Roster, height uin
 			a, ok := m.(*wire.Blocks)
 			if !ok {
 				return false
-			} else if reached(a.Height); len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height || q.seconds(&a.Blocks[0].Sealed) {
+			} else if len(a.Blocks) == 0 || a.Blocks[0].Header.Height != height {
+				reached(a.Height)
+				return false
+			} else if q.seconds(&a.Blocks[0].Sealed) {
 				return false
 			}
 			b := a.Blocks[0]
