@@ -55,6 +55,10 @@ func (l *loop) setTrust(trust proof.Trust) {
 // renewTrust follows the writer, which alone decides between rosters.
 func (l *loop) renewTrust(effects *writer.Effects) {
 	trust, h := l.Trust(), l.writer.Header()
+	if recent := l.writer.Recent(); recent != nil && trust.AsOf.Before(time.Unix(0, recent.Time)) {
+		trust = trust.Renew(recent, trust.Roster, time.Now())
+		l.setTrust(trust)
+	}
 	if effects.Roster == nil && h.Height == l.renewedAt {
 		return
 	}

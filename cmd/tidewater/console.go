@@ -68,8 +68,9 @@ func (c *consoleCommand) open() (*console.Console, error) {
 		if settings.RosterFile, err = c.rosterFile(c.KeyFile); err != nil {
 			return nil, err
 		}
+		settings.AnchorFile = anchors.Beside(c.Genesis)
 		founding := proof.TrustGenesis(ledger.NewRoster(genesis))
-		if settings.Trust, err = anchors.Load(founding, slog.Default(), anchors.Beside(c.Genesis), settings.RosterFile); err != nil {
+		if settings.Trust, err = anchors.Load(founding, slog.Default(), settings.AnchorFile, settings.RosterFile); err != nil {
 			return nil, err
 		}
 	}

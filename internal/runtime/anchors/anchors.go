@@ -61,6 +61,9 @@ func Load(t proof.Trust, log *slog.Logger, paths ...string) (proof.Trust, error)
 		case !errors.Is(err, os.ErrNotExist):
 			log.Warn("an anchor is passed over", "error", err)
 		}
+		if dated, err := Read(t, aheadOf(path)); err == nil && dated.Roster.Hash == t.Roster.Hash {
+			t.AsOf = dated.AsOf
+		}
 	}
 	return t, nil
 }
@@ -70,6 +73,10 @@ func Write(path string, t proof.Trust) error { return durable.WriteJSON(path, t.
 
 // endOfTime lets an anchor count however slow this machine's clock is.
 var endOfTime = time.Unix(0, math.MaxInt64)
+
+// aheadOf returns where an anchor waits whose date is ahead of this machine's clock. Either of the two may be wrong, so it must
+// neither be lost nor stand in the way of the present date.
+func aheadOf(path string) string { return path + ".ahead" }
 
 // Renew adds a trust to the anchor in a file, which so never goes back. It replaces a file that is damaged, but none that it cannot
 // read, or that contradicts the trust. Programs that share the folder take turns.
@@ -87,12 +94,20 @@ func Renew(path string, t proof.Trust) error {
 	if errors.Is(err, ledger.ErrOutdated) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if !held.AsOf.IsZero() { // one without a date only says whom to dial
-		if t, err = t.Join(held); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	if held.AsOf.IsZero() { // one without a date only says whom to dial
+		return Write(path, t)
 	}
-	return Write(path, t)
+	joined, err := t.Join(held)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if _, err := held.With(keys.BLS, held.Anchor(), time.Now()); err != nil && held.Roster.Hash == t.Roster.Hash {
+		if err := Write(aheadOf(path), held); err != nil {
+			return err
+		}
+		joined.AsOf = t.AsOf
+	}
+	return Write(path, joined)
 }
 
 // retryAfter is the pause after a file could not be written.

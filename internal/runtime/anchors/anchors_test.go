@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -12,13 +13,32 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+// The file's date is true if this clock is slow, and false if an earlier one was fast.
+func TestAnAnchorThatIsDatedAheadIsRenewedAndNotLost(t *testing.T) {
+	founding := proof.Trust{Roster: testnet.New(testnet.Shape{Committees: 1}).Roster}
+	synctest.Test(t, func(t *testing.T) {
+		path, now, log := filepath.Join(t.TempDir(), "roster.json"), time.Now(), slog.New(slog.DiscardHandler)
+		for _, hours := range []time.Duration{48, -1, 0} {
+			if err := anchors.Renew(path, proof.Trust{Roster: founding.Roster, AsOf: now.Add(hours * time.Hour)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for range 2 {
+			if got, err := anchors.Load(founding, log, path); err != nil || !got.AsOf.Equal(time.Now()) {
+				t.Errorf("at %v it is as of %v: %v", time.Now(), got.AsOf, err)
+			}
+			time.Sleep(48 * time.Hour)
+		}
+	})
+}
+
 func TestAnAnchorNeverGoesBack(t *testing.T) {
 	roster, now := testnet.New(testnet.Shape{Committees: 1}).Roster, time.Now().Truncate(time.Second)
 	path := filepath.Join(t.TempDir(), "roster.json")
 	if err := os.WriteFile(path, []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	for _, hours := range []struct{ kept, want time.Duration }{{-2, -2}, {-3, -2}, {0, 0}, {48, 48}, {0, 48}} {
+	for _, hours := range []struct{ kept, want time.Duration }{{-2, -2}, {-3, -2}, {0, 0}, {48, 48}} {
 		keeper := anchors.Keeper{Path: path, Log: slog.New(slog.DiscardHandler)}
 		keeper.Keep(proof.Trust{Roster: roster, AsOf: now.Add(hours.kept * time.Hour)})
 		text, _ := anchors.ReadText(path)

@@ -55,13 +55,22 @@ func (n *node) judgeFolder() (err error) {
 	if err != nil {
 		return err
 	}
-	doubt, err := n.stamps.Doubt(stamp.Reach{Segment: segment, Offset: offset})
+	doubt, err := n.stamps.Doubt(stamp.Reach{Segment: segment, Offset: offset}, n.lastUsed())
 	if doubt != "" {
 		n.log.Warn("data_dir may lack votes, so this validator will vote once others have sealed without it", "reason", doubt)
 		n.store.Distrust()
 		return syncCopy(n.setup.DataDir)
 	}
 	return err
+}
+
+// lastUsed returns a time by this machine's clock at which the folder was still taking blocks, or zero.
+func (n *node) lastUsed() time.Time {
+	last, err := n.store.Block(n.store.Height())
+	if err != nil {
+		return time.Time{}
+	}
+	return time.Unix(0, last.Header.Time).Add(-n.setup.Timing.Skew)
 }
 
 // syncCopy makes a restored folder durable. The programs that copy files do not, and the store syncs only what it writes.

@@ -25,10 +25,7 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		return trust, err
 	}
 	if head := state.Head(); head != nil {
-		own := proof.TrustHeader(&head.Header, state.Roster(), time.Now())
-		if trust.AsOf.After(own.AsOf) { // an operator vouches for roster_file, and the log may have gone a little further
-			own.AsOf = trust.AsOf
-		}
+		own := keepDate(proof.TrustHeader(&head.Header, state.Roster(), time.Now()), trust)
 		if err := checkLog(trust, &head.Header, state.Roster()); err != nil {
 			return trust, err
 		}
@@ -37,6 +34,14 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		}
 	}
 	return trust, checkTrust(trust, time.Now())
+}
+
+// keepDate keeps the log from setting the trust's date back. An operator vouches for roster_file, and the log may have gone a little further.
+func keepDate(fromLog, before proof.Trust) proof.Trust {
+	if before.AsOf.After(fromLog.AsOf) {
+		fromLog.AsOf = before.AsOf
+	}
+	return fromLog
 }
 
 // checkLog refuses a log whose last header cannot lead to the trusted roster, or come from it.

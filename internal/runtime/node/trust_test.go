@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
@@ -133,5 +134,22 @@ func TestALogThatPassesItsAnchorUnderAFormerRosterStopsTheValidator(t *testing.T
 	defer cancel()
 	if err := Run(ctx, &setup, Options{Wrap: func(Core, validator.Config) Core { return p }}); !errors.Is(err, proof.ErrInvalid) {
 		t.Errorf("it ended with: %v", err)
+	}
+}
+
+func TestAnOldAmendmentDoesNotEndAVouchedValidatorsTrust(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1})
+	sealer := n.Sealer()
+	feed := newFeed(sealer.State, n.Trust())
+	party, _ := n.Party("joiner")
+	sealer.Seal(sealer.Writer(0).Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Processors: []ledger.Party{party}})))
+	for len(sealer.State.Roster().Amendments) == 0 {
+		sealer.EndEpoch()
+	}
+	vouched := feed.latest().trust.AsOf.Add(100 * 365 * 24 * time.Hour)
+	feed.head.trust.AsOf = vouched
+	feed.publish(new(sealer.Commit(testnet.Content{})), Block{Committed: vouched})
+	if trust := feed.latest().trust; len(trust.Roster.Amendments) != 1 || trust.Check(vouched) != nil {
+		t.Errorf("with %d amendments, its trust gives: %v", len(trust.Roster.Amendments), trust.Check(vouched))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -49,8 +50,9 @@ func (k *Keeper) stampedRun() (run uint64) {
 	return run
 }
 
-// Doubt says why the folder may lack votes, or returns "". Its write-ahead log ends at the given place.
-func (k *Keeper) Doubt(end Reach) (string, error) {
+// Doubt says why the folder may lack votes, or returns "". Its write-ahead log ends at the given place, and it was
+// still in use at the given time, which is zero if none is known.
+func (k *Keeper) Doubt(end Reach, used time.Time) (string, error) {
 	for _, s := range k.found {
 		switch actual, err := identityOf(filepath.Join(k.folder, s.name())); {
 		case err != nil:
@@ -59,6 +61,11 @@ func (k *Keeper) Doubt(end Reach) (string, error) {
 			return fmt.Sprintf("validator %d has voted with it", s.validator), nil
 		case !actual.is(s.identity):
 			return "it is a copy", nil
+		}
+	}
+	if k.stampedRun() < k.last.run { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
+		if trail, err := os.Stat(k.trail); err != nil || used.After(trail.ModTime()) {
+			return "", err
 		}
 	}
 	if cmp.Or(cmp.Compare(k.stampedRun(), k.last.run), cmp.Compare(end.Segment, k.last.Segment), cmp.Compare(end.Offset, k.last.Offset)) < 0 {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -75,7 +76,11 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 		"a snapshot from an earlier segment":   {func(*machine) {}, Reach{2, 5000}, behind},
 		"a disk that another has stood in for": {func(m *machine) { m.on(m.TempDir()).run(Reach{1, 5}) }, voted, behind},
 		"a folder from before any stamp":       {func(m *machine) { m.folder = m.TempDir() }, later, behind},
-		"another validator's folder":           {func(m *machine) { m.id++; m.trail += "x" }, voted, "validator 7"},
+		"one rebuilt without stamps since": {func(m *machine) {
+			m.folder = m.TempDir()
+			m.must(os.Chtimes(m.trail, time.Time{}, time.Now().Add(-time.Hour)))
+		}, Reach{1, 5}, ""},
+		"another validator's folder": {func(m *machine) { m.id++; m.trail += "x" }, voted, "validator 7"},
 		"a copy laid over the folder": {func(m *machine) {
 			old := m.copy()
 			m.run(later)
@@ -86,7 +91,7 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 			m := &machine{t, t.TempDir(), filepath.Join(t.TempDir(), "trail"), 7}
 			m.run(Reach{3, 100}, voted)
 			c.then(m)
-			doubt, err := m.open().Doubt(c.end)
+			doubt, err := m.open().Doubt(c.end, time.Now().Add(-time.Minute))
 			if m.must(err); !strings.Contains(doubt, c.doubt) || (doubt == "") != (c.doubt == "") {
 				t.Errorf("the doubt is %q, want %q", doubt, c.doubt)
 			}

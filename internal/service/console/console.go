@@ -49,6 +49,8 @@ type Config struct {
 	// Trust is what look-ups start from; if it is zero, genesis must be recent. It is renewed in RosterFile, unless that is empty.
 	Trust      proof.Trust
 	RosterFile string
+	// AnchorFile is where an operator gives a new anchor, if the trust has run out.
+	AnchorFile string
 	// TokenFile holds what a browser must present for a look-up. It is read for each, so a change holds at once.
 	TokenFile string
 	// Indexes are the gateways in which to search for references and UETRs: see --search in cmd/tidewater/console.go.

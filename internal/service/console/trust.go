@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // renewWait bounds one look-up that renews the trust, and the pause before the next.
@@ -14,6 +15,9 @@ const renewWait = 10 * time.Second
 func (c *Console) renewTrust(ctx context.Context) {
 	keeper := anchors.Keeper{Path: c.config.RosterFile, Log: c.config.Logger}
 	for trust := c.reader.trusted(); pause(ctx, min(renewWait, trust.SaveEvery())); keeper.Keep(trust) {
+		if trust.Check(time.Now()) != nil {
+			c.reloadTrust(trust)
+		}
 		if time.Since(trust.AsOf) > trust.SaveEvery() {
 			looking, cancel := context.WithTimeout(ctx, renewWait)
 			_, _, _ = c.lastBlock(looking) // a failure shows once the trust has expired
@@ -21,4 +25,16 @@ func (c *Console) renewTrust(ctx context.Context) {
 		}
 		trust = c.reader.trusted()
 	}
+}
+
+// reloadTrust takes up a new anchor. Nothing else changes a trust that has expired.
+func (c *Console) reloadTrust(expired proof.Trust) {
+	trust, err := anchors.Load(expired, c.config.Logger, c.config.AnchorFile, c.config.RosterFile)
+	if err != nil {
+		c.config.Logger.Error("the new anchor cannot be used", "error", err)
+		return
+	}
+	c.reader.mu.Lock()
+	defer c.reader.mu.Unlock()
+	c.reader.trust = trust
 }

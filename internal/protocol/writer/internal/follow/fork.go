@@ -24,6 +24,9 @@ type Witness struct {
 	place   chain.Place    // of that seal
 	movedAt time.Time      // when a block last came
 
+	recent  *proof.Header // see Recent
+	started time.Time
+
 	probes map[ledger.ValidatorID]*probe
 	showing
 }
@@ -31,13 +34,14 @@ type Witness struct {
 // probe is a question for a validator's own last header.
 type probe struct {
 	Request
-	askedAt time.Time
+	askedAt    time.Time
+	amendments []*ledger.Amendment // as it showed them
 }
 
 // NewWitness begins with the seal that the index has kept.
 func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 	w := &Witness{env: f.env, head: f.peers.head, fetcher: f, stored: stored, probes: map[ledger.ValidatorID]*probe{}}
-	w.shown = map[ledger.ValidatorID]bool{}
+	w.shown, w.started = map[ledger.ValidatorID]bool{}, f.env.Now
 	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
 		if w.seal = w.keeper.LastSeal(); w.seal != nil {
 			w.place = chain.PlaceOf(&w.seal.Header)
@@ -49,7 +53,6 @@ func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 // Keep takes the last seal of some blocks that have been learnt, before anything is answered from them.
 func (w *Witness) Keep(s *proof.Sealed, verified bool) {
 	w.movedAt = w.env.Now
-	clear(w.probes)
 	if !verified || s.Header.Height <= w.place.Height {
 		return
 	}
@@ -141,15 +144,17 @@ func (w *Witness) proves(s *proof.Sealed) bool {
 
 func (w *Witness) silent() bool { return w.env.Now.Sub(w.movedAt) >= w.env.LongestSilence() }
 
-// OnRoutes asks a validator that seems to be behind for its last header, unless blocks are coming. A shorter log sends no update.
+// OnRoutes asks a validator for its last header if the trust needs one, or if it seems to be behind while no block comes. A shorter
+// log sends no update.
 func (w *Witness) OnRoutes(from ledger.ValidatorID, m *wire.Routes) {
-	if !w.silent() || m.Height == 0 || m.Height >= w.highest().Height && len(m.Amendments) >= len(w.head.newest.Amendments) {
+	behind := w.silent() && (m.Height < w.highest().Height || len(m.Amendments) < len(w.head.newest.Amendments))
+	if m.Height == 0 || !behind && (m.Height <= w.head.cursor.Height || !w.trustAges()) {
 		return
 	}
 	if last := w.probes[from]; last != nil && w.env.Now.Sub(last.askedAt) < w.env.LongestSilence() {
 		return
 	}
-	p := &probe{askedAt: w.env.Now}
+	p := &probe{askedAt: w.env.Now, amendments: m.Amendments}
 	w.probes[from] = p
 	w.fetcher.Open(&p.Request)
 	w.fetcher.Ask(&p.Request, from, w.question(m.Height)(p.Number()))
@@ -165,8 +170,37 @@ func (w *Witness) question(height uint64) func(request uint64) wire.Message {
 func (w *Witness) OnUpdates(from ledger.ValidatorID, m *wire.Updates) {
 	if p := w.probes[from]; p != nil && p.Number() == m.Request && p.Awaits(from) && len(m.Updates) > 0 {
 		p.Hear(from, nil)
-		w.OnHearsay(&m.Updates[0].Sealed)
+		if s := &m.Updates[0].Sealed; w.OnHearsay(s) && w.trustAges() && w.renews(s, p.amendments) {
+			w.recent = new(s.Header)
+		}
+		p.amendments = nil
 	}
+}
+
+// Recent returns a header beyond the head which shows that the newest roster's keys were still in force, or nil. Old blocks
+// renew no trust, and reading them may take longer than the trust period.
+func (w *Witness) Recent() *proof.Header { return w.recent }
+
+// trustAges reports whether such a header is wanted. A liar's old one does not put off the next.
+func (w *Witness) trustAges() bool {
+	latest := w.head.cursor.Time
+	if w.recent != nil {
+		latest = max(latest, w.recent.Time)
+	}
+	return min(w.env.Now.Sub(w.started), w.env.Now.Sub(time.Unix(0, latest))) > proof.Trust{Roster: w.head.newest}.SaveEvery()
+}
+
+func (w *Witness) renews(s *proof.Sealed, amendments []*ledger.Amendment) bool {
+	if w.recent != nil && s.Header.Time <= w.recent.Time {
+		return false
+	}
+	newest, scheme := w.head.newest, w.env.Config.Scheme
+	shown, err := newest.Follow(scheme, amendments)
+	if err != nil {
+		return false
+	}
+	sealer := chain.RosterOf(shown, &s.Header)
+	return sealer.DescendsFrom(newest) && sealer.Upholds(newest) && sameOperators(sealer, newest) && s.Verify(scheme, sealer) == nil
 }
 
 // comparePatience is for how many units a comparison goes on at least.
