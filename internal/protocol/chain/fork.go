@@ -1,6 +1,10 @@
 package chain
 
-import "github.com/tidewater-ledger/tidewater/proof"
+import (
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
 
 // Place is what is known of a sealed header that may not be at hand.
 type Place struct {
@@ -37,3 +41,21 @@ type Fork struct {
 
 func (f *Fork) Error() string { return f.Err.Error() }
 func (f *Fork) Unwrap() error { return f.Err }
+
+// SealerFrom returns the roster under which a seal verifies, if that is the given one or follows from it by some of the latest amendments.
+// Otherwise it returns nil.
+func SealerFrom(scheme keys.Scheme, roster *ledger.Roster, s *proof.Sealed, latest []*ledger.Amendment) *ledger.Roster {
+	for _, a := range latest {
+		if a.Previous == roster.Hash && roster.Hash != s.Header.Roster {
+			next, err := roster.Amend(scheme, a)
+			if err != nil {
+				return nil
+			}
+			roster = next
+		}
+	}
+	if s.Verify(scheme, roster) != nil {
+		return nil
+	}
+	return roster
+}

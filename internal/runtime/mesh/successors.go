@@ -21,6 +21,24 @@ func successorsOf(inForce, pending *ledger.Roster) *successors {
 	return &next
 }
 
+// coming returns the last roster that the books are known to lead to.
+func (m *Mesh) coming(books *ledger.Books) *ledger.Roster {
+	if shown := m.shown.Load(); shown != nil && shown.DescendsFrom(books.Pending) {
+		return shown
+	}
+	return books.Pending
+}
+
+// Show takes a later roster under which a client has shown a seal. A validator that was restored from before a re-key has never logged
+// that amendment, and would not know the survivor. It must not be called during SetBooks.
+func (m *Mesh) Show(sealer *ledger.Roster) {
+	books := m.books.Load()
+	if known := m.coming(books); sealer.Hash != known.Hash && sealer.DescendsFrom(known) {
+		m.shown.Store(sealer)
+		m.applyBooks(books)
+	}
+}
+
 func (h *hub) succeeds(peer wire.Peer, key keys.Public) bool {
 	next := h.successors.Load()
 	if next == nil {

@@ -11,17 +11,25 @@ import (
 
 // Validator 1 alone has the block that brings its new key into force.
 func TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse(t *testing.T) {
+	t.Run("logged", func(t *testing.T) { testSuccessor(t, true) })
+	t.Run("shown by a client", func(t *testing.T) { testSuccessor(t, false) })
+}
+
+func testSuccessor(t *testing.T, logged bool) {
 	f := newFixture(t)
 	f.Identities[1] = keys.Generate()
 	next := *f.Roster
 	next.Hash[0]++
-	next.Amendments, next.Validators = []*ledger.Amendment{{}}, slices.Clone(next.Validators)
+	next.Amendments, next.Validators = []*ledger.Amendment{{Previous: f.Roster.Hash}}, slices.Clone(next.Validators)
 	next.Validators[1].Identity = f.Identities[1].Public()
 	behind, heard := f.start(0)
 	ahead, asked := f.start(1)
 	books := ledger.NewBooks(f.Roster)
-	books.Pending = &next
-	behind.SetBooks(books)
+	if books.Pending = &next; logged {
+		behind.SetBooks(books)
+	} else {
+		behind.Show(&next)
+	}
 	if _, err := ahead.dial(wire.ToValidator(0)); err == nil {
 		t.Error("the new key could dial in")
 	}

@@ -96,7 +96,42 @@ func (c *checkpointFile) addChunks(r *chain.Restoration) error {
 }
 
 // checkpointDraft is a checkpoint's file until it is whole.
-type checkpointDraft struct{ *output }
+type checkpointDraft struct {
+	*output
+	period time.Time
+	saved  bool // the saved progress names it, so it stays for the next run
+}
+
+// savedDraft is what the saved progress says of one.
+type savedDraft struct {
+	Name    string
+	Written extent
+	Period  time.Time
+}
+
+func (d *checkpointDraft) save() (*savedDraft, error) {
+	if d == nil {
+		return nil, nil
+	}
+	d.saved = true
+	return &savedDraft{filepath.Base(d.file.Name()), d.written, d.period}, errors.Join(d.sync(), durable.SyncDir(filepath.Dir(d.file.Name())))
+}
+
+// resume returns nil if the draft has gone, as when the last run finished it after its last save.
+func (s *savedDraft) resume(folder string) (*checkpointDraft, error) {
+	if s == nil || folder == "" {
+		return nil, nil
+	}
+	path := filepath.Join(folder, s.Name)
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	o, err := openOutput(path, s.Written)
+	if err != nil {
+		return nil, fmt.Errorf("%w; delete it to go on without that checkpoint", err)
+	}
+	return &checkpointDraft{o, s.Period, true}, nil
+}
 
 func newCheckpointDraft(folder string) (*checkpointDraft, error) {
 	if err := os.MkdirAll(folder, 0o700); err != nil {
@@ -106,7 +141,7 @@ func newCheckpointDraft(folder string) (*checkpointDraft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &checkpointDraft{&output{file: file, limit: fileBuffer}}
+	d := &checkpointDraft{output: &output{file: file, limit: fileBuffer}}
 	d.write([]byte(checkpointHeading))
 	return d, nil
 }
@@ -127,6 +162,8 @@ const checkpointSuffix = ".checkpoint"
 func (d *checkpointDraft) discard() error {
 	if d == nil {
 		return nil
+	} else if d.saved {
+		return d.file.Close()
 	}
 	return errors.Join(d.file.Close(), os.Remove(d.file.Name()))
 }
@@ -138,7 +175,7 @@ func (a *auditor) keepCheckpoint(done *chain.Committed) (err error) {
 		if a.draft, err = newCheckpointDraft(a.Checkpoints); err != nil {
 			return err
 		}
-		a.draftPeriod = period
+		a.draft.period = period
 	}
 	if a.draft == nil {
 		return nil
@@ -150,6 +187,6 @@ func (a *auditor) keepCheckpoint(done *chain.Committed) (err error) {
 		return a.draft.flush()
 	}
 	_, err = a.draft.finish(done.Manifest)
-	a.draft, a.keptPeriod = nil, a.draftPeriod
+	a.draft, a.keptPeriod = nil, a.draft.period
 	return err
 }

@@ -90,6 +90,11 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 // begin cuts the files back. An audit that starts afresh waits with that until it has something to put in their place.
 func (e *exports) begin() (err error) {
 	for _, o := range e.unbegun {
+		if err := o.keepEarlier(); err != nil {
+			return err
+		}
+	}
+	for _, o := range e.unbegun {
 		err = errors.Join(err, o.begin())
 	}
 	e.unbegun = nil

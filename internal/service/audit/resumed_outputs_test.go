@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -27,5 +26,7 @@ func TestAResumedAuditSavesEveryCheckpoint(t *testing.T) {
 		run(t, o)
 	}
 	saved, _ := filepath.Glob(filepath.Join(o.Checkpoints, "*"+checkpointSuffix))
-	expected.Require(t, len(saved) == len(l.bounds)-2, "%d of %d checkpoints are saved", len(saved), len(l.bounds)-2)
+	if len(saved) != len(l.bounds)-2 || read(t, saved[0]) != read(t, l.bounds[1]) {
+		t.Errorf("%d of %d checkpoints are saved, or the first differs", len(saved), len(l.bounds)-2)
+	}
 }

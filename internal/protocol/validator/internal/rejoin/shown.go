@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -73,7 +72,7 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 	if h.Height <= from.Height || from.Excludes(h) || !news && r.rivalOf(h) == nil {
 		return
 	}
-	sealer := r.sealerOf(m)
+	sealer := chain.SealerFrom(r.env.Scheme, r.env.Log.Roster(), m.Head, m.Amendments)
 	if sealer == nil {
 		return
 	}
@@ -82,24 +81,6 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 		r.loseFloor(&m.Head.Seal)
 	}
 	r.stopIfForked()
-}
-
-// sealerOf returns the roster under which a shown seal verifies, if that is the log's or a later one.
-func (r *Rejoiner) sealerOf(m *wire.Status) *ledger.Roster {
-	roster := r.env.Log.Roster()
-	for _, a := range m.Amendments {
-		if a.Previous == roster.Hash && roster.Hash != m.Head.Header.Roster {
-			next, err := roster.Amend(r.env.Scheme, a)
-			if err != nil {
-				return nil
-			}
-			roster = next
-		}
-	}
-	if m.Head.Verify(r.env.Scheme, roster) != nil {
-		return nil
-	}
-	return roster
 }
 
 // rivalOf returns a seal since the resumption that is not of a header's log, or nil.

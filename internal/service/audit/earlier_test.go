@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// breaking serves only its first blocks.
+type breaking struct{ Source }
+
+func (b breaking) Block(ctx context.Context, height uint64) (*proof.Block, error) {
+	if height > 2 {
+		return nil, ErrUnavailable
+	}
+	return b.Source.Block(ctx, height)
+}
+
+func TestAnAuditThatFailsMidwayLosesNoEarlierExport(t *testing.T) {
+	o := options(history(testnet.Shape{}, 10))
+	o.Files = filesIn(t.TempDir())
+	run(t, o)
+	exported := func(suffix string) string {
+		return read(t, o.Files.Raw+suffix) + read(t, SealsOf(o.Files.Raw)+suffix) + read(t, o.Files.History+suffix)
+	}
+	want, whole := exported(""), o.Sources
+	o.Sources = []Source{breaking{whole[0]}}
+	for _, c := range []struct{ state, suffix string }{{"", ""}, {t.TempDir(), ".before-audit"}} {
+		o.State = c.state
+		for range 2 {
+			if _, err := Run(t.Context(), o); err == nil || exported(c.suffix) != want {
+				t.Fatalf("%d of %d bytes are left, after %v", len(exported(c.suffix)), len(want), err)
+			}
+		}
+	}
+	o.Sources = whole
+	run(t, o)
+	if _, err := os.Stat(earlierOf(o.Files.Raw)); err == nil || exported("") != want {
+		t.Error("after a success the copy is left, or the exports differ")
+	}
+}
