@@ -1,11 +1,9 @@
 package mesh
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -17,11 +15,11 @@ func TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse(t *testing.T) {
 
 func testSuccessor(t *testing.T, logged bool) {
 	f := newFixture(t)
-	f.Identities[1] = keys.Generate()
-	next := *f.Roster
-	next.Hash[0]++
-	next.Amendments, next.Validators = []*ledger.Amendment{{Previous: f.Roster.Hash}}, slices.Clone(next.Validators)
-	next.Validators[1].Identity = f.Identities[1].Public()
+	v, identity, _ := f.Validator(100)
+	f.Identities[1], v.Address, v.Operator = identity, f.Roster.Validators[1].Address, f.Roster.Validators[1].Operator
+	sealer := f.Sealer()
+	sealer.Seal(sealer.Writer(0).Bundle(f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Validators: []ledger.Change{{ID: 1, Validator: v}}})))
+	next := *sealer.State.Books().Pending
 	behind, heard := f.start(0)
 	ahead, asked := f.start(1)
 	books := ledger.NewBooks(f.Roster)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // chunkFetchers is how many chunks are asked for at once.
@@ -26,7 +27,7 @@ type SavedCheckpoint struct {
 
 // SaveCheckpoint fetches the latest sealed checkpoint into a folder. Validators keep only their last two.
 func (n *Network) SaveCheckpoint(ctx context.Context, trusted *ledger.Roster, folder string) (*SavedCheckpoint, error) {
-	n.forgetClaims(trusted)
+	n.forgetClaims(proof.Trust{Roster: trusted})
 	n.learn(trusted)
 	if err := n.surveyPatiently(ctx, false); err != nil {
 		return nil, err

@@ -48,20 +48,21 @@ func copyOver(to, from string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-// settleEarlier drops the copies after a success, and puts them back after a failure. They stay if the exports are yet to be
-// continued, or a follower was ended before it had come as far.
+// settleEarlier drops the copies after a success, unless a follower was ended before it had come as far. After a failure it puts
+// back those whose exports are shorter and will not be continued.
 func (o *Options) settleEarlier(succeeded bool) (failures error) {
 	for _, path := range o.Files.growing() {
 		kept, err := os.Stat(earlierOf(path))
 		if path == "" || err != nil {
 			continue
 		}
-		switch written, _ := os.Stat(path); {
-		case !succeeded && o.State == "":
+		written, _ := os.Stat(path)
+		switch shorter := written == nil || written.Size() < kept.Size(); {
+		case !succeeded && shorter && o.State == "":
 			err = copyOver(path, earlierOf(path))
 		case !succeeded:
 			err = fmt.Errorf("the earlier export is kept in %s", earlierOf(path))
-		case o.Follow && (written == nil || written.Size() < kept.Size()):
+		case o.Follow && shorter:
 			continue
 		}
 		if err == nil {

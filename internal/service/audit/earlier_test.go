@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -38,7 +39,7 @@ func TestAnAuditThatFailsMidwayLosesNoEarlierExport(t *testing.T) {
 	}
 	o.Sources = whole
 	run(t, o)
-	if _, err := os.Stat(earlierOf(o.Files.Raw)); err == nil || exported("") != want {
+	if _, err := os.Stat(earlierOf(o.Files.Raw)); err == nil || !strings.HasSuffix(want, read(t, o.Files.History)) {
 		t.Error("after a success the copy is left, or the exports differ")
 	}
 }

@@ -154,7 +154,7 @@ func (a *auditor) confirmed(height uint64) bool {
 
 func (a *auditor) begin(ctx context.Context) error {
 	if a.network != nil {
-		a.network.forgetClaims(a.Trust.Roster)
+		a.network.forgetClaims(a.Trust)
 		a.network.learn(a.Trust.Roster)
 		a.announceRoster()
 		if err := a.survey(ctx); err != nil {
@@ -280,7 +280,7 @@ func (a *auditor) compareHeads() (ahead *head, err error) {
 				ErrTwoLogs, h.by, h.roster.Hash, latest.Hash)
 		}
 	}
-	if last == nil {
+	if last == nil || ahead != nil && ahead.block.Header == last.Header {
 		return nil, nil
 	} else if ahead != nil && proof.TrustHeader(&ahead.block.Header, latest, time.Now()).Admits(&last.Header, own) != nil {
 		return nil, a.retiredKeys(ahead)

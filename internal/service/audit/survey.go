@@ -31,6 +31,7 @@ var errBeforeAnchor = errors.New("its log does not lead to the anchor's roster")
 // heard is what validators have said since the audit began.
 type heard struct {
 	trusted *ledger.Roster       // what was said under any roster that does not descend from this one counts for nothing
+	since   canon.Hash           // the anchor's header
 	lowest  map[contact]uint64   // each one's lowest claim that the log ends
 	heads   map[canon.Hash]*head // the highest that each roster was shown to have sealed
 	// leading is the head of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
@@ -59,10 +60,10 @@ func (c *claim) beats(h *head) bool {
 	return ours > theirs || ours == theirs && c.height > h.height
 }
 
-func (n *Network) forgetClaims(trusted *ledger.Roster) {
+func (n *Network) forgetClaims(trust proof.Trust) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.heard = heard{trusted: trusted, lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
+	n.heard = heard{trusted: trust.Roster, since: trust.Since.Header, lowest: map[contact]uint64{}, heads: map[canon.Hash]*head{}}
 }
 
 // forgetEnds leaves no witness of the log's end. What seals have proved stays true.
@@ -224,6 +225,9 @@ func (n *Network) proveOne(ctx context.Context, c claim, most leeway) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if b.Header.Hash() == n.since { // it may be the handover to a roster that has sealed nothing yet
+		c.roster = n.trusted
+	}
 	if !c.roster.DescendsFrom(n.trusted) {
 		return fmt.Errorf("%s: %w", c.by, errBeforeAnchor)
 	}

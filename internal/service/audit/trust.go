@@ -116,8 +116,9 @@ func (a *auditor) checkFiles(ctx context.Context, last *proof.Sealed) error {
 		last.Header.Height, verdict, a.report.Position)
 }
 
-// chainTo reads on until a block is sealed by a roster, at the latest at a height, and returns the hash that this chain has in place
-// of the audit's last header. If the blocks are no such chain, it names who served the one that broke it.
+// chainTo reads on until a block is sealed by a roster, or is the anchor's handover to it, at the latest at a height.
+// It returns the hash that this chain has in place of the audit's last header.
+// If the blocks are no such chain, it names who served the one that broke it.
 func (a *auditor) chainTo(ctx context.Context, source Source, to *ledger.Roster, limit uint64) (first canon.Hash, suspect string, err error) {
 	var before canon.Hash
 	for height := a.state.Height() + 1; height <= limit; height++ {
@@ -133,7 +134,7 @@ func (a *auditor) chainTo(ctx context.Context, source Source, to *ledger.Roster,
 		}
 		if before = h.Hash(); h.Height != height || b.Verify(a.Scheme, chain.RosterOf(to, h)) != nil {
 			break
-		} else if h.Roster == to.Hash {
+		} else if h.Roster == to.Hash || before == a.Trust.Since.Header && h.NextRoster == to.Hash {
 			return first, "", nil
 		}
 	}
