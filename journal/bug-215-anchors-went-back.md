@@ -12,4 +12,4 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Test.** `TestAnAnchorNeverGoesBack`.
 
-**Cost.** An anchor that a fast clock has dated must be deleted by hand.
+**Cost.** It caused [423](bug-423-anchor-dated-ahead.md).

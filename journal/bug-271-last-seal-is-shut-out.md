@@ -10,8 +10,10 @@ Also, validators that were restored from before a re-key did not find the surviv
 **Fix.** A validator that dials a peer accepts the key that a logged amendment will give it, and takes only blocks under that key: `mesh/successors.go`.
 Letting such a key dial in was not built, since a successor that is started early would displace the validator. The guide now stops a leaver only when the log has gone on.
 
-**What is left.** A restored validator has never logged the amendment, and the survivor is a stranger to it. Whoever has the operators' former keys could show amendments that
-look as good, so this takes an anchor. The guide has that step now, and the stall's advice names it. Nothing does it unasked. A successor at a new address is not found either.
+A restored validator has never logged the amendment. In a stall, gateways show it their last seal with the latest amendments. If that verifies, it accepts the sealing roster's keys in the same way, for blocks only.
+The test's second case fails without that. Accepting any key at a peer's address was not built, since a stranger would be sent batches.
+
+**What is left.** With no gateway running, or a survivor that has joined or moved since the backups, it takes the guide's step with an anchor.
 
 **Test.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`.
 

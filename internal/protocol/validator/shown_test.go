@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
@@ -105,4 +106,14 @@ func TestAValidatorDoesNotRejoinALogThatLacksItsAnchor(t *testing.T) {
 	if s.start(); !s.forks(testnet.Content{Nonces: []ledger.Nonce{s.config.Nonce}}) {
 		t.Error("it goes on")
 	}
+}
+
+// Its disk, its clock and all that it hears are as after a blackout.
+func TestAMachineThatWasSetBackDoesNotResumeWithoutAWitness(t *testing.T) {
+	fleet := newFleet(1, 4)
+	s := restarted(t, fleet, 0)
+	for range 5 {
+		fleet.Commit(idle(fleet, 1))
+	}
+	expected.Require(t, !s.resumes(), "it votes from height %d, of %d that it has sealed", s.state.Height(), fleet.State.Height())
 }
