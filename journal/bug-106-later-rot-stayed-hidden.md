@@ -1,6 +1,6 @@
 # 106: rot after the first check stayed hidden
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **How it showed.** It was known from the fix of D1b. Blocks and profiles were read back once for each start. An archive went on vouching for a block that had rotted since, while others pruned on its word.
 
@@ -10,4 +10,14 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Tests.** `TestRotLongAfterTheStartIsFoundWithoutAReader`.
 
-**Cost.** Up to 2 MiB/s of reading. A round takes six days for each TB. A rotten checkpoint is still only replaced by the next, and nothing joins the sound parts of a page that is damaged in every copy.
+**Cost.** Up to 2 MiB/s of reading. A round takes six days for each TB.
+
+**Checkpoints.** A second patrol reads them each minute, at 2 MiB/s. A chunk that it cannot read is fetched again by its hash. A lost manifest is written again from memory, or else its checkpoint is withdrawn.
+Withdrawing a checkpoint for one bad chunk was weighed: if each validator had another one bad, nobody would serve the manifest.
+
+**A page that is damaged in every copy.** A validator that still lacks a page at its next sweep asks up to eight peers for their remains, and takes each account's commonest profile. It stores the result only if that has the sealed hash.
+Earlier programs refuse the request.
+
+`TestCheckpointsThatRotAreMended` and `TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains` failed without these. The first replaces an expected failure of the store alone, which has no peers to mend a chunk from.
+
+**What remains.** A profile that is damaged in most copies at the same place is not read again from the block that opened its account.

@@ -10,6 +10,8 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 So the descent goes on from that block, still chained to the head by hashes. It also forgets the votes that were named for the lost block, which it would have taken for the next one's.
 
 **Test.** `TestAncestryLeadsPastALostBlock`, which also offers forgeries. It failed without the fix.
+On four real validators, block 32 was damaged in three and the fourth was wiped. In four runs of four it had all others within 3 s. With 2e56cfb it did not in 90 s.
+D1a's run that fetched nothing was not traced. It depended on a manifest, which this does not.
 
 **Cost.** A few more requests for a hole that cannot be filled. No format changes.
 

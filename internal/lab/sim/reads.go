@@ -144,6 +144,8 @@ func (d *disk) putPage(page *wire.Page) {
 	}
 }
 
+func (*disk) DamagedChunks() []catchup.DamagedChunk { return nil }
+
 func (d *disk) PageHash(id wire.PageID) canon.Hash {
 	if len(d.profiles) == 0 {
 		return canon.Hash{}

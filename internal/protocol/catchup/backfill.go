@@ -38,7 +38,8 @@ type backfill struct {
 	bridge        bridge
 	missingBlocks uint64
 	missingPages  int
-	pagesCoded    bool // at the last sweep
+	lackedPages   map[wire.PageID]bool // at the last sweep
+	pagesCoded    bool                 // then
 	yielding      yielding
 
 	swept      bool
@@ -123,7 +124,7 @@ func (b *backfill) descend(r *Replica, now time.Time) {
 }
 
 // sweepPages compares every page with the books. The disk may be a block behind them, which at worst
-// fetches a book's last page needlessly.
+// fetches a book's last page needlessly. Damaged chunks are fetched with the pages.
 func (b *backfill) sweepPages(r *Replica) {
 	if b.pagesCoded != r.pagesCoded() {
 		b.pagesCoded, b.pages, b.untilPages = !b.pagesCoded, nil, 0
@@ -134,7 +135,9 @@ func (b *backfill) sweepPages(r *Replica) {
 		b.untilPages--
 		return
 	}
-	b.untilPages, b.missingPages = pageSweeps, 0
+	var tasks, salvages []*task
+	lacked := b.lackedPages
+	b.untilPages, b.lackedPages = pageSweeps, map[wire.PageID]bool{}
 	for i := range r.books.Books {
 		book := &r.books.Books[i]
 		coded := 0
@@ -146,17 +149,26 @@ func (b *backfill) sweepPages(r *Replica) {
 			if number < coded || hash.IsZero() || r.disk.PageHash(id) == hash {
 				continue
 			}
-			if b.pages == nil {
-				b.pages = newFetcher(r, pageWindow, backfillTries)
+			count := min(book.Accounts-id.First(), ledger.ProfilePage)
+			if tasks, b.lackedPages[id] = append(tasks, b.pageTask(r, id, count, hash)), true; lacked[id] {
+				salvages = append(salvages, b.salvageTask(r, id, count, hash))
 			}
-			b.pages.add(b.pageTask(r, id, min(book.Accounts-id.First(), ledger.ProfilePage), hash))
-			b.missingPages++
 		}
 	}
-	if b.missingPages == 0 {
+	b.missingPages = len(tasks)
+	for _, chunk := range r.disk.DamagedChunks() {
+		tasks = append(tasks, b.chunkTask(r, chunk))
+	}
+	if len(tasks) == 0 {
 		b.pages = nil
-	} else {
-		r.note("backfill", "%d pages of profiles", b.missingPages)
+		return
+	} else if b.pages == nil {
+		b.pages = newFetcher(r, pageWindow, backfillTries)
+	}
+	r.note("backfill", "%d pages of profiles, and %d chunks of checkpoints", b.missingPages, len(tasks)-b.missingPages)
+	r.random.Shuffle(len(salvages), func(i, j int) { salvages[i], salvages[j] = salvages[j], salvages[i] })
+	for _, t := range append(tasks, salvages[:min(len(salvages), maxSalvages)]...) {
+		b.pages.add(t)
 	}
 }
 

@@ -18,6 +18,13 @@ var (
 // Span is the heights from First to Last, both included.
 type Span struct{ First, Last uint64 }
 
+// DamagedChunk names a chunk of a complete checkpoint that the disk could not give.
+type DamagedChunk struct {
+	From  uint64
+	Index int
+	Hash  canon.Hash
+}
+
 // Disk is a read-only view of what a validator has stored. It gives what it was given, or an error.
 type Disk interface {
 	// These answer from memory, and a Replica calls them at any time.
@@ -30,6 +37,8 @@ type Disk interface {
 	Pruned() (below, fleet uint64)
 	// Checkpoints returns the From and Height of each complete checkpoint, oldest first.
 	Checkpoints() []Span
+	// DamagedChunks returns those that have been found, and not kept since.
+	DamagedChunks() []DamagedChunk
 	// PageHash returns the running hash of the profiles held for a page; zero if there are none.
 	PageHash(id wire.PageID) canon.Hash
 	// Backlog returns how many bytes of Keep still wait to be written.
@@ -43,11 +52,11 @@ type Disk interface {
 	// Chunk returns a chunk of the checkpoint, complete or not, whose scan began at from.
 	Chunk(from uint64, index int) ([]byte, error)
 
-	// These are for Serve alone.
+	// These are for Serve, and for a page that nobody has whole.
 
 	// Manifest returns the manifest of the complete checkpoint at a height.
 	Manifest(height uint64) (*chain.Manifest, error)
-	// Page returns the profiles of a page's first count accounts, unless some may be missing.
+	// Page returns the profiles of a page's first count accounts, unless some may be missing. See Remains.
 	Page(id wire.PageID, count int) ([][]byte, error)
 }
 

@@ -47,8 +47,9 @@ type checkpoints struct {
 
 	manifests [keptCheckpoints]atomic.Pointer[chain.Manifest] // as last read: the older and the newest
 
-	mu   sync.Mutex
-	held []catchup.Span // complete, oldest first; replaced, never changed
+	mu      sync.Mutex
+	held    []catchup.Span // complete, oldest first; replaced, never changed
+	damaged []catchup.DamagedChunk
 }
 
 func openCheckpoints(root folder) (*checkpoints, error) {
@@ -97,6 +98,7 @@ func (c *checkpoints) put(chunks []chain.Chunk) error {
 		} else if c.file == nil {
 			continue
 		}
+		c.unlist(chunk.From, chunk.Index)
 		if old, err := readChunk(c.file, chunk.From, chunk.Index); err == nil && slices.Equal(old, chunk.Data) {
 			c.unsynced += len(old) // a start has replayed it, but a killed process may not have synced it
 			continue

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"runtime"
 	"runtime/debug"
@@ -144,7 +143,7 @@ func (s *Store) restore(founding *ledger.Roster, scheme keys.Scheme, span catchu
 		return errors.Join(err, s.fail(s.checkpoints.demote(span)))
 	}
 	failedRead := func(err error, again func() error) error {
-		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+		if isLost(err) {
 			return unsound(err)
 		}
 		return &readFailure{span.Last, err, again}

@@ -159,5 +159,9 @@ func (s *Store) Page(id wire.PageID, count int) ([][]byte, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
+	if id.Number&catchup.Remains != 0 {
+		data, err := s.profiles.read(wire.PageID{Book: id.Book, Number: id.Number &^ catchup.Remains}, uint16(count))
+		return parseCells(data), err
+	}
 	return s.profiles.page(id, count)
 }

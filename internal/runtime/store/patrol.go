@@ -10,12 +10,13 @@ const (
 	// A patrol reads patrolPace bytes a second, and a block counts for at least patrolBlock. The next begins after patrolPause.
 	patrolPace, patrolBlock = 2 << 20, 16 << 10
 	patrolPause             = 10 * time.Minute
+	// checkpointPause is short, since a checkpoint usually lives for minutes.
+	checkpointPause = time.Minute
 )
 
 // patrol reads every block and page from the disk again and again, so that rot becomes a hole while others still have copies.
 // A read notes for itself what it finds damaged, or cannot read.
 func (s *Store) patrol() {
-	rest := func(bytes int) { s.pause(time.Duration(bytes) * time.Second / patrolPace) }
 	for s.pause(patrolPause); s.Err() == nil; s.pause(patrolPause) {
 		var last *segment
 		top := s.Height()
@@ -28,14 +29,16 @@ func (s *Store) patrol() {
 				size = max(size, catchup.BlockSize(b))
 			}
 			last = g
-			rest(size)
+			s.restPatrol(size)
 		}
 		for _, id := range s.profiles.indexed() {
 			if s.Err() != nil {
 				return
 			}
 			_ = s.profiles.check(id)
-			rest(pageBytes)
+			s.restPatrol(pageBytes)
 		}
 	}
 }
+
+func (s *Store) restPatrol(bytes int) { s.pause(time.Duration(bytes) * time.Second / patrolPace) }

@@ -86,6 +86,7 @@ func (s *Store) startScrub(own lineage, loading time.Duration) {
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
 	s.background.Go(s.patrol)
+	s.background.Go(s.patrolCheckpoints)
 	s.background.Go(func() {
 		for s.pause(delay); s.Err() == nil; {
 			var blockErr, pageErr error

@@ -89,7 +89,7 @@ func (h *shelf) Share(v *shares.Volume) (share shares.Share, err error) {
 func (h *shelf) load(number uint64, at int64, values ...canon.Value) error {
 	dir, name := h.locate(number)
 	err := h.store.stopIfUnknown(dir.loadAt(name, at, values...))
-	if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if isLost(err) {
 		return fmt.Errorf("volume %d: %w: %w", number, catchup.ErrGone, err)
 	}
 	return err
