@@ -1,6 +1,6 @@
 # 217: a whole copy did not make up for every loss of shares
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **How it showed.** A model that tested storage found it. All 16 lost one volume's file, or all but the whole copy lost a share of profiles. They never became `complete`.
 
@@ -10,4 +10,7 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Tests.** `TestAWholeCopyCodesAgainWhatAllHaveLost` and `TestShardsOfProfilesAreCutFromWholePages`.
 
-**Cost.** None. A descriptor of profiles that every validator has lost, the whole copy included, is still not made again.
+**Cost.** None.
+
+**Volumes of profiles.** The whole copy codes a lost one again from its pages, and the next descriptor vouches for it. Nothing vouches for the last, and one validator's word is too little.
+So each validator fetches those pages whole, and codes them itself. It keeps the pages. `TestVolumesOfProfilesThatAllHaveLostAreCodedAgain` failed without this.

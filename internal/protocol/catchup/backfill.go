@@ -136,17 +136,18 @@ func (b *backfill) sweepPages(r *Replica) {
 		return
 	}
 	var tasks, salvages []*task
-	lacked := b.lackedPages
+	lacked, spare := b.lackedPages, r.sparePages()
 	b.untilPages, b.lackedPages = pageSweeps, map[wire.PageID]bool{}
 	for i := range r.books.Books {
 		book := &r.books.Books[i]
-		coded := 0
+		var coded uint64
 		if p, founders := int(ledger.BookOwner(i)), r.books.Roster.Genesis.Processors; b.pagesCoded && p < len(founders) {
-			coded = int(FoundingPages(founders[p : p+1]))
+			coded = min(spare, FoundingPages(founders[p:p+1]))
 		}
+		spare -= coded
 		for number, hash := range book.Profiles {
 			id := wire.PageID{Book: uint16(i), Number: uint32(number)}
-			if number < coded || hash.IsZero() || r.disk.PageHash(id) == hash {
+			if uint64(number) < coded || hash.IsZero() || r.disk.PageHash(id) == hash {
 				continue
 			}
 			count := min(book.Accounts-id.First(), ledger.ProfilePage)

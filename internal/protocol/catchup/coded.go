@@ -94,3 +94,11 @@ func (r *Replica) pagesCoded() bool {
 	coded := r.coded()
 	return !r.config.Retention.Whole && (coded.Pages > 0 || coded.PagesUnsettled)
 }
+
+// sparePages returns how many of those it does without. It needs the rest, if the last volumes are lost, to code them again.
+func (r *Replica) sparePages() uint64 {
+	if coded := r.coded(); !coded.PagesUnsettled {
+		return coded.Pages
+	}
+	return FoundingPages(r.books.Roster.Genesis.Processors)
+}

@@ -3,9 +3,11 @@ package shares
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
@@ -196,5 +198,69 @@ func TestShardsOfProfilesAreCutFromWholePages(t *testing.T) {
 		if answer := f.code.Serve(disk, &wire.GetShard{Volume: ofProfiles, Index: index}); !v.names(Share{index, answer.Data}) {
 			t.Errorf("shard %d is not cut", index)
 		}
+	}
+}
+
+func TestVolumesOfProfilesThatAllHaveLostAreCodedAgain(t *testing.T) {
+	var pages []*wire.Page
+	for number := range uint32(9) {
+		pages = append(pages, &wire.Page{ID: wire.PageID{Number: number}, Profiles: [][]byte{fmt.Appendf(nil, "%256d", number)}})
+	}
+	for _, lost := range [][]uint64{{0}, {0, 1}, {2}, {1, 2}} {
+		f := newFleet(t, 4, 4)
+		var places []int
+		for _, m := range f.members {
+			places = append(places, m.place)
+		}
+		last := new(Volume)
+		for number, some := range slices.Collect(slices.Chunk(pages, f.code.PagesInVolume(256))) {
+			v, shares, err := f.code.CodePages(uint64(number), last.Last+1, some, places)
+			if err != nil {
+				t.Fatal(err)
+			} else if number > 0 {
+				v.Previous = last.Hash()
+			}
+			for i, m := range f.members {
+				last, m.volumes[v.Number], m.shares[v.Number] = v, v, shares[i]
+			}
+		}
+		had := f.allShares()
+		for _, m := range f.members {
+			for _, number := range lost {
+				delete(m.volumes, number)
+				delete(m.shares, number)
+			}
+			m.pages = &ProfileDisk{Shelf: m, Pages: last.Last, Whole: func(height uint64) (*wire.Page, error) {
+				if m.id != 0 && height <= m.Status().Safe { // a replica fetches the rest from the whole copy
+					return nil, catchup.ErrGone
+				}
+				return pages[height-1], nil
+			}}
+			m.start(catchup.Retention{Whole: m.id == 0})
+		}
+		f.run(3 * settling)
+		for _, m := range f.members {
+			if status := m.Status(); status.Unchecked > 0 || status.Safe != last.Last || !m.holdsAll(had[m]) {
+				t.Fatalf("without the volumes %v, validator %d has %+v, and the events %v", lost, m.id, status, m.events)
+			}
+		}
+	}
+}
+
+func TestAVolumeIsNotTakenForTheLogsOwnWhileABlockOfItCannotBeRead(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	m := f.members[0]
+	m.start(catchup.Retention{})
+	f.run(settling)
+	other := *m.last // it ends at the same height, time and position
+	other.Hashes = make([]canon.Hash, len(other.Hashes))
+	m.volumes[other.Number], m.gone = &other, catchup.Span{First: 1, Last: other.Last - 1}
+	m.start(m.Retention)
+	if m.tie(f.now); !m.untied || m.Status().Safe >= other.First() {
+		t.Fatalf("it does not wait for the blocks: %+v", m.Status())
+	}
+	m.gone = catchup.Span{}
+	if m.tie(f.now.Add(time.Minute)); m.volumes[other.Number] != nil {
+		t.Error("with the blocks, it keeps the volume")
 	}
 }

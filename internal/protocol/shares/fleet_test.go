@@ -40,6 +40,7 @@ type member struct {
 	told    uint64       // the safe height, as of the last slice of work
 	early   int          // drops beyond that
 	down    bool
+	pages   *ProfileDisk                    // if it keeps profiles
 	fails   func(volume uint64) bool        // whether a read does
 	tell    func(wire.Message) wire.Message // if it lies
 	due     time.Time
@@ -64,7 +65,14 @@ func newFleet(t testing.TB, committees, size int) *fleet {
 func (m *member) start(retention catchup.Retention) {
 	config := Config{Self: m.id, Identity: m.f.Network.Identities[m.id], Timing: validator.DefaultTiming(ledger.DefaultRound), Retention: retention}
 	config.Seed = canon.Sum("seed", config.Identity[:], []byte(m.f.now.String()))
-	m.Keeper, m.events, m.down = New(m.f.now, config, m, m.sees()), map[string]int{}, false
+	m.Keeper, m.events, m.down = New(m.f.now, config, m.store(), m.sees()), map[string]int{}, false
+}
+
+func (m *member) store() Disk {
+	if m.pages != nil {
+		return *m.pages
+	}
+	return m
 }
 
 // wipe leaves it as if it had just restored a checkpoint.
@@ -199,7 +207,7 @@ func (f *fleet) deliver(from, to *member, m wire.Message) {
 	f.sent[wire.Name(m)]++
 	f.bytes[wire.Name(m)] += len(wire.Append(nil, m))
 	if request, ok := m.(*wire.GetShard); ok {
-		f.deliver(to, from, f.code.Serve(to, request))
+		f.deliver(to, from, f.code.Serve(to.store(), request))
 	} else {
 		to.Receive(f.now, from.id, m)
 	}

@@ -195,8 +195,8 @@ func (k *Keeper) recalled(volumes uint64) *summary {
 func (k *Keeper) safe() uint64 {
 	if k.last == nil {
 		return 0
-	} else if k.untied { // so that the validator fetches the block to compare it with
-		return min(k.disk.Safe(), k.last.Last-1)
+	} else if k.untied { // so that the validator fetches the blocks to compare it with
+		return min(k.disk.Safe(), k.last.First()-1)
 	}
 	return min(k.disk.Safe(), k.last.Last)
 }
@@ -276,7 +276,7 @@ func (k *Keeper) Receive(now time.Time, from ledger.ValidatorID, m wire.Message)
 
 // Work does one slice of what takes computing or the disk. The jobs take turns. A caller may put it off, to leave time for votes.
 func (k *Keeper) Work(now time.Time) {
-	jobs := []func(time.Time) bool{k.answerOwn, k.tie, k.findOrigin, k.pack, k.encode, k.scrub, k.repair, k.claim, k.checkClaims, k.review, k.adopt}
+	jobs := []func(time.Time) bool{k.answerOwn, k.tie, k.findOrigin, k.pack, k.encode, k.codeLastPages, k.scrub, k.repair, k.claim, k.checkClaims, k.review, k.adopt}
 	if !k.active() {
 		jobs = jobs[:1]
 	}

@@ -2,6 +2,7 @@ package shares
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -12,7 +13,7 @@ import (
 
 // A network may be founded with its profiles coded, so that no disk ever holds them all. They are then a second chain of
 // volumes, whose runs are pages and whose heights are those of catchup.FoundingPage. A second keeper scrubs and repairs them.
-// It finds no whole block, so it codes and drops nothing.
+// It drops nothing, and codes only what every validator has lost.
 
 // ofProfiles is set in the number by which such a volume is asked for.
 const ofProfiles = 1 << 63
@@ -97,6 +98,46 @@ func (c Code) CodePages(number, first uint64, pages []*wire.Page, places []int) 
 			return e.volume, shares, nil
 		}
 	}
+}
+
+// codePagesAfter makes again the volume of profiles that follows another, or the first. It returns nil without the whole pages.
+func (k *Keeper) codePagesAfter(before *Volume) (*Volume, Share) {
+	disk, ok := k.disk.(ProfileDisk)
+	if !ok {
+		return nil, Share{}
+	}
+	number, first, previous := uint64(0), uint64(1), canon.Hash{}
+	if before != nil {
+		number, first, previous = before.Number+1, before.Last+1, before.Hash()
+	}
+	var pages []*wire.Page
+	for height, size := first, 1; len(pages) < size && height <= disk.Pages; height++ {
+		page, err := disk.Whole(height)
+		if err != nil {
+			return nil, Share{}
+		}
+		pages, size = append(pages, page), k.code.PagesInVolume(len(page.Profiles[0]))
+	}
+	v, shares, err := k.code.CodePages(number, first, pages, []int{k.place})
+	if err != nil {
+		k.note("coding_failed", "volume %d: %v", number, err)
+		return nil, Share{}
+	}
+	v.Previous = previous
+	return v, shares[0]
+}
+
+// codeLastPages makes up for the last volumes of profiles, if too few others name them.
+func (k *Keeper) codeLastPages(now time.Time) bool {
+	if k.series != ofProfiles || k.last == nil || k.last.Last >= k.disk.Safe() || k.unsettled || now.Before(k.nextTry) {
+		return false
+	}
+	if v, share := k.codePagesAfter(k.last); v != nil && k.put(v, share) {
+		k.resume(v)
+	} else {
+		k.nextTry = now.Add(k.period)
+	}
+	return true
 }
 
 // Page is Block for a library of profiles.

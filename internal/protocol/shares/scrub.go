@@ -97,11 +97,14 @@ func (k *Keeper) scrub(now time.Time) bool {
 	return true
 }
 
-// crossGap deals with a descriptor that nobody gives. With the whole blocks, the keeper codes them again. Otherwise the pass
+// crossGap deals with a descriptor that nobody gives. With the whole blocks or pages, the keeper codes them again. Otherwise the pass
 // goes on from the next descriptor on its own disk.
 func (k *Keeper) crossGap() {
 	p := &k.pass
 	below, first, left := k.newest(0, p.left-1), k.origin, uint64(0)
+	if v, share := k.codePagesAfter(below); v != nil && (v.Number+1 < p.left || v.Hash() == p.want) && k.put(v, share) {
+		return
+	}
 	if below != nil {
 		first, left, p.want = below.Last+1, below.Number+1, below.Hash()
 	}

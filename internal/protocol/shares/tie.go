@@ -31,13 +31,15 @@ func (k *Keeper) compareEnd(v *Volume) kinship {
 	return native
 }
 
-// compare also cuts the shards of the last run again, if it has their blocks. They hold the last header, which names all before it.
+// compare also cuts the shards of the last run again. They hold the last header, which names all before it.
 func (k *Keeper) compare(v *Volume) kinship {
 	if end := k.compareEnd(v); end != native || k.series == ofProfiles {
 		return end
 	}
 	for index := int(v.Runs[len(v.Runs)-1].Offset) / k.code.shardSize(v); index < k.code.Needed; index++ {
-		if shard, err := k.code.cut(k.disk, v, index); err == nil && !v.names(Share{uint16(index), shard}) {
+		if shard, err := k.code.cut(k.disk, v, index); err != nil {
+			return unproven
+		} else if !v.names(Share{uint16(index), shard}) {
 			return foreign
 		}
 	}

@@ -128,7 +128,7 @@ func (c *coded) status() catchup.Coded {
 	status.Unchecked, status.RepairBytes = status.Unchecked+profiles.Unchecked, status.RepairBytes+profiles.RepairBytes
 	status.Pages, status.PagesUnsettled = profiles.Safe, profiles.Unsettled
 	if status.Pages > 0 && status.Pages < catchup.FoundingPages(c.node.setup.Founding.Genesis.Processors) { // its last volumes are lost
-		status.PagesUnsettled = true
+		status.Unchecked++
 	}
 	return status
 }

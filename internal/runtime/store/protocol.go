@@ -2,15 +2,17 @@ package store
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// protocolMark is a file with the protocol in force, in the folder of a network that has logged a switch. It is durable before
+// protocolMark is a file with the protocol in force, in the folder of a network that has logged a switch, or a novel entry. It is durable before
 // anything of that protocol is written, and turns away a program that is too old.
 //
 // It has the name and the first frame of a segment, with a version that no segment has. That is the only thing for which the first
@@ -67,9 +69,20 @@ func (m *protocolMark) keeping(k *catchup.Keep) error {
 		inForce, pending = max(inForce, c.Books.Roster.Protocol), max(pending, c.Books.Pending.Protocol)
 	}
 	for _, b := range k.Blocks {
+		if err := m.storing(b); err != nil {
+			return err
+		}
 		inForce = max(inForce, b.Header.Version)
 	}
 	return m.raise(inForce, pending)
+}
+
+// storing marks the folder before a block of protocol 3 that the first programs could not decode.
+func (m *protocolMark) storing(b *proof.Block) error {
+	if b.Header.Version != ledger.Protocol3 || !slices.ContainsFunc(b.Slots, func(s proof.Filled) bool { return slices.ContainsFunc(s.Bundles(), (*ledger.Bundle).Novel) }) {
+		return nil
+	}
+	return m.raise(ledger.Protocol3, ledger.Protocol4)
 }
 
 func (m *protocolMark) raise(inForce, pending ledger.Protocol) error {

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // switching is a story with a switch of protocol. It goes on under the new one, if this program can.
@@ -67,5 +69,30 @@ func TestAFolderThatHasSwitchedTooFarIsRefused(t *testing.T) {
 	}
 	if !errors.Is(err, ledger.ErrOutdated) {
 		t.Errorf("opening it gave %v", err)
+	}
+}
+
+func TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete(t *testing.T) {
+	network := testnet.New(testnet.Shape{Protocol: ledger.Protocol3})
+	s := &story{network: network}
+	for name, e := range map[string]ledger.Entry{
+		"a failed switch":            {Kind: ledger.Upgrade, Body: []byte("unapproved")},
+		"a partial acceptance":       {Kind: ledger.Accept, Resolves: 1, Amount: 1},
+		"a rotation with a memo key": {Kind: ledger.Rotate, Body: make([]byte, 192)},
+		"nothing new":                {Kind: ledger.Accept, Resolves: 1},
+	} {
+		sealer := network.Sealer()
+		e.Key = ledger.KeyOf(1)
+		b := sealer.Seal(sealer.Writer(0).Bundle(e))
+		for way, put := range map[string]func(*Store) error{
+			"sealed":  func(store *Store) error { return store.Append(&wal.Sealed{Block: b}) },
+			"fetched": func(store *Store) error { return store.Keep(catchup.Keep{Blocks: []*proof.Block{b}}) },
+		} {
+			fs := created(t)
+			must(t, s.runOn(options(fs), put))
+			if _, err := fs.Stat(fs.PathJoin(dir, "log", markSegment.name())); (err != nil) != (name == "nothing new") {
+				t.Errorf("after a %s block with %s, the mark gives %v", way, name, err)
+			}
+		}
 	}
 }

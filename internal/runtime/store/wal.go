@@ -113,6 +113,9 @@ func (s *Store) appendBlock(sealed *wal.Sealed) error {
 	if b.Header.Height <= head.live.Height && s.blocks.holds(b.Header.Height) {
 		return nil
 	}
+	if err := s.protocol.storing(b); err != nil {
+		return err
+	}
 	e := head.active.block(b)
 	if err := head.active.flush(); err != nil {
 		return err
