@@ -12,6 +12,7 @@ import (
 // What a Disk says of something that it cannot give.
 var (
 	ErrGone   = errors.New("not held here") // never fetched, pruned or damaged
+	ErrUnread = errors.New("it cannot be read now")
 	ErrFuture = errors.New("not sealed here yet")
 )
 

@@ -46,15 +46,23 @@ func Serve(disk Disk, from wire.Peer, m wire.Message) wire.Message {
 	if err == nil {
 		answer, err = read(disk, from, m)
 	}
+	if err != nil {
+		return Refuse(request, err)
+	}
+	return answer
+}
+
+// Refuse says Gone only if the thing is known to be absent, since askers give up on what every validator calls so.
+func Refuse(request uint64, err error) *wire.Refusal {
 	switch {
-	case err == nil:
-		return answer
 	case errors.Is(err, errForbidden):
 		return &wire.Refusal{Request: request, Reason: wire.Forbidden, Detail: errForbidden.Error()}
 	case errors.Is(err, ErrFuture):
 		return &wire.Refusal{Request: request, Reason: wire.Lagging, Detail: ErrFuture.Error()}
-	default:
+	case errors.Is(err, ErrGone):
 		return &wire.Refusal{Request: request, Reason: wire.Gone, Detail: ErrGone.Error()}
+	default:
+		return &wire.Refusal{Request: request, Reason: wire.Busy, Detail: ErrUnread.Error()}
 	}
 }
 

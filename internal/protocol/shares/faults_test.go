@@ -1,6 +1,7 @@
 package shares
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -262,5 +263,21 @@ func TestAVolumeIsNotTakenForTheLogsOwnWhileABlockOfItCannotBeRead(t *testing.T)
 	m.gone = catchup.Span{}
 	if m.tie(f.now.Add(time.Minute)); m.volumes[other.Number] != nil {
 		t.Error("with the blocks, it keeps the volume")
+	}
+}
+
+func TestABlockOfAnUnreadableVolumeIsNotGone(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	f.run(settling)
+	m := f.members[0]
+	library := &Library{Code: f.code, Disk: m}
+	if _, _, err := library.Block(m.last.Last+1, nil); !errors.Is(err, catchup.ErrGone) {
+		t.Errorf("a block that is not coded gives %v", err)
+	}
+	for number, v := range m.volumes {
+		m.fails = func(volume uint64) bool { return volume == number }
+		if _, _, err := library.Block(v.Last, nil); err == nil || errors.Is(err, catchup.ErrGone) {
+			t.Errorf("a block of volume %d gives %v", number, err)
+		}
 	}
 }

@@ -91,13 +91,14 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 		}
 	}
 	if v == nil {
-		if _, v = search(l.Disk, func(v *Volume) bool { return reaches(v.Last, v.Position) }); v == nil {
-			return nil, nil, catchup.ErrGone
+		var short *Volume
+		if short, v = search(l.Disk, func(v *Volume) bool { return reaches(v.Last, v.Position) }); v == nil {
+			return nil, nil, absence(l.Disk.Volumes() == 0 || short != nil && short.Number+1 == l.Disk.Volumes())
 		}
 	}
 	run := sort.Search(len(v.Runs), func(i int) bool { return reaches(v.Runs[i].First-1, v.Runs[i].Before) }) - 1
 	if run < 0 {
-		return nil, nil, catchup.ErrGone
+		return nil, nil, absence(v.Number == 0)
 	}
 	ahead := 0
 	if slices.ContainsFunc(runs, func(r cachedRun) bool { return r.blocks[len(r.blocks)-1].Header.Height+1 == v.Runs[run].First }) {
@@ -118,6 +119,14 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 	runs = append(slices.Clone(l.runs[max(0, len(l.runs)+1-cachedRuns):]), cachedRun{v, blocks, len(data)})
 	l.runs = latest(runs, 1, l.Code.volumeBytes(), func(r cachedRun) int { return r.size })
 	return within(blocks), nil, nil
+}
+
+// absence is the error for a block that no volume was found to have. Within the chain, a descriptor is unreadable or being repaired.
+func absence(outsideChain bool) error {
+	if outsideChain {
+		return catchup.ErrGone
+	}
+	return catchup.ErrUnread
 }
 
 // take adds a gathering's plain shards, and returns what the library has with them. Those lists never change.

@@ -161,10 +161,10 @@ func (n *node) update(ctx context.Context, h *head, height uint64, to wire.Peer,
 
 // refusal tells a peer no more of an error than it needs to choose another validator.
 func refusal(request uint64, err error) *wire.Refusal {
-	for _, lagging := range []error{errNotCurrent, errNotVoting, catchup.ErrFuture} {
+	for _, lagging := range []error{errNotCurrent, errNotVoting} {
 		if errors.Is(err, lagging) {
 			return &wire.Refusal{Request: request, Reason: wire.Lagging, Detail: lagging.Error()}
 		}
 	}
-	return &wire.Refusal{Request: request, Reason: wire.Gone, Detail: catchup.ErrGone.Error()}
+	return catchup.Refuse(request, err)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -293,14 +294,24 @@ func readCoded[T any](r *reading, c *coded, find finder[T], at uint64) (*T, erro
 // fromShares reads a block that is not held whole.
 func (r *reading) fromShares(find finder[proof.Block], at uint64) (*proof.Block, error) {
 	if r.server.coded == nil || r.wholeOnly {
-		return nil, catchup.ErrGone
+		return nil, r.absence()
 	}
 	block, err := readCoded(r, r.server.coded, find, at)
-	if err != nil {
+	if errors.Is(err, catchup.ErrGone) {
+		return nil, r.absence()
+	} else if err != nil {
 		return nil, err
 	}
 	r.charge(catchup.BlockSize(block))
 	return block, nil
+}
+
+// absence is the error for a block that was not found. A validator that replays need not wait for one, since it can restore a checkpoint.
+func (r *reading) absence() error {
+	if !r.wholeOnly && r.server.store.MayHideBlocks() {
+		return catchup.ErrUnread
+	}
+	return catchup.ErrGone
 }
 
 // pageFromShares is fromShares for profiles.

@@ -32,8 +32,7 @@ type catalog struct {
 	unfinished []*segment
 	tails      map[*segment]tail // that wait to be written again
 
-	// For the start, and then the scrub.
-	aside      []*segment // could not be scanned whole
+	// For the scrub.
 	nextRescan time.Time
 
 	mu       sync.Mutex // never held while waiting for the disk
@@ -44,8 +43,11 @@ type catalog struct {
 	cached   []*segment
 	quiet    []*segment // finished, and waiting to be packed
 	recent   [cachedBlocks]*proof.Block
-	damaged  time.Time // when a block last became a hole
-	unread   []run     // holes that a failed read has made, and whose blocks may be whole
+	damaged  time.Time  // when a block last became a hole
+	unread   []run      // holes that a failed read has made, and whose blocks may be whole
+	aside    []*segment // could not be scanned whole; only the start and the scrub change it
+	retrying bool       // the scrub has taken the unread
+	retried  time.Time  // when one of those, or of the unread, was last tried
 	// What rescans have found: the highest block, and the newest segment of the write-ahead log.
 	heightBack uint64
 	votesBack  bool

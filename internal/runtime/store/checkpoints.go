@@ -300,7 +300,7 @@ func (s *Store) Chunk(from uint64, index int) (data []byte, err error) {
 		data, err = readChunk(file, from, index)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("chunk %d of the checkpoint from %d: %w: %w", index, from, catchup.ErrGone, err)
+		return nil, fmt.Errorf("chunk %d of the checkpoint from %d: %w", index, from, goneIfLost(err))
 	}
 	return data, nil
 }
@@ -331,13 +331,17 @@ func (s *Store) Manifest(height uint64) (*chain.Manifest, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	for _, span := range s.Checkpoints() {
+	held := s.Checkpoints()
+	if len(held) == 0 || held[len(held)-1].Last < height { // it may be on its way to the disk
+		return nil, fmt.Errorf("checkpoint %d: %w", height, catchup.ErrFuture)
+	}
+	for _, span := range held {
 		if span.Last != height {
 			continue
 		}
 		m, err := s.checkpoints.manifest(span)
 		if err != nil {
-			return nil, fmt.Errorf("checkpoint %d: %w: %w", height, catchup.ErrGone, err)
+			return nil, fmt.Errorf("checkpoint %d: %w", height, goneIfLost(err))
 		}
 		return m, nil
 	}

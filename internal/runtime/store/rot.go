@@ -45,6 +45,13 @@ func (s *Store) checkCheckpoint(span catchup.Span) {
 // isLost reports whether a read has shown that the disk lacks a thing, and has not merely failed.
 func isLost(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) }
 
+func goneIfLost(err error) error {
+	if isLost(err) {
+		return fmt.Errorf("%w: %w", catchup.ErrGone, err)
+	}
+	return err
+}
+
 // mendManifest writes a lost manifest again if it is still in memory. Otherwise its checkpoint no longer counts, so that it cannot displace the other.
 func (s *Store) mendManifest(span catchup.Span) {
 	s.keeping.Lock()

@@ -155,7 +155,8 @@ func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, 
 func (s *Store) scrubHoles() (failure error) {
 	s.blocks.mu.Lock()
 	unread := s.blocks.unread
-	s.blocks.unread = nil
+	s.blocks.unread, s.blocks.retrying = nil, len(unread) > 0
+	defer s.blocks.endRetries()
 	for _, g := range s.blocks.segments {
 		if g.again {
 			g.entries, g.again = nil, false // so that its index is tried again

@@ -50,7 +50,9 @@ func (c *catalog) rescan() error {
 		if found.unread == nil {
 			c.log.Info("a segment can be read again", "segment", g.name())
 			c.takeBack(g, found.entries)
-			c.aside = slices.Delete(c.aside, i, i+1)
+			c.mu.Lock()
+			c.aside, c.retried = slices.Delete(c.aside, i, i+1), time.Now()
+			c.mu.Unlock()
 		}
 	}
 	return nil
@@ -70,6 +72,23 @@ func (c *catalog) takeBack(g *segment, entries []entry) {
 			c.place(catchup.Span{First: e.height, Last: e.height}, g)
 		}
 	}
+}
+
+func (c *catalog) endRetries() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.retrying {
+		c.retrying, c.retried = false, time.Now()
+	}
+}
+
+// MayHideBlocks reports whether a block that the store has just called gone may only have been unreadable.
+func (s *Store) MayHideBlocks() bool {
+	c := s.blocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.unread)+len(c.aside) > 0 || c.retrying || time.Since(c.retried) < scrubRetry ||
+		slices.ContainsFunc(c.segments, func(g *segment) bool { return g.again })
 }
 
 // regained reports whether a rescan has found blocks above a height, or votes that the validator still needs.
