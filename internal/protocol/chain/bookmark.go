@@ -47,7 +47,7 @@ func (b *Bookmark) Checkpoint() proof.Checkpoint { return b.snapshot.checkpoint 
 
 // bookmark returns a bookmark if one is due after the block that has just been committed, or else nil.
 func (s *State) bookmark(positionBefore uint64) *Bookmark {
-	// A bookmark copies every open hold, so when there are many, bookmarks come less often.
+	// A bookmark has every open hold, so when there are many, bookmarks come less often.
 	var holds uint64
 	for i := range s.Books().Books {
 		holds += uint64(s.Books().Books[i].OpenHolds)

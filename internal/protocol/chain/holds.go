@@ -15,41 +15,33 @@ const (
 	maxHolds   = (ledger.MaxProcessors + 1) * ledger.WideScale * ledger.MaxOpenHolds
 )
 
-func holdList(holds *[]ledger.Hold) canon.Value {
-	return canon.Func(func(c *canon.Codec) { canon.Values(c, holds, chunkHolds) })
-}
-
 // DecodeHolds returns the holds in a chunk that has ChunkInfo.Holds.
 func DecodeHolds(data []byte) (holds []ledger.Hold, err error) {
-	err = canon.Decode(data, holdList(&holds))
+	err = canon.Decode(data, canon.Func(func(c *canon.Codec) { canon.Values(c, &holds, chunkHolds) }))
 	return holds, err
 }
 
 // holdChunk is some of the holds from or to one book's accounts.
 type holdChunk struct {
 	book  uint16
-	holds []ledger.Hold
+	holds ledger.HoldList
 }
 
 // Code implements canon.Value.
 func (h *holdChunk) Code(c *canon.Codec) {
 	canon.U16(c, &h.book)
-	holdList(&h.holds).Code(c)
+	h.codeData(c)
 }
+
+func (h *holdChunk) codeData(c *canon.Codec) { h.holds.CodeUpTo(c, chunkHolds) }
 
 // holdChunks cuts holds into the contents of chunks. A hold is in its payer's and in its payee's, so that a processor
 // can fetch all to which it is a party, and no others.
-func holdChunks(holds []ledger.Hold, books int) (chunks []holdChunk) {
-	byBook := make([][]ledger.Hold, books)
-	for _, h := range holds {
-		payer, payee := h.From.Processor.Book(), h.To.Processor.Book()
-		if byBook[payer] = append(byBook[payer], h); payee != payer {
-			byBook[payee] = append(byBook[payee], h)
-		}
-	}
-	for book, own := range byBook {
-		for some := range slices.Chunk(own, chunkHolds) {
-			chunks = append(chunks, holdChunk{uint16(book), some})
+func holdChunks(byBook []ledger.HoldList) (chunks []holdChunk) {
+	for book, rest := range byBook {
+		for chunk := (holdChunk{book: uint16(book)}); rest.Len() > 0; {
+			chunk.holds, rest = rest.Cut(chunkHolds)
+			chunks = append(chunks, chunk)
 		}
 	}
 	return chunks
@@ -58,11 +50,11 @@ func holdChunks(holds []ledger.Hold, books int) (chunks []holdChunk) {
 // nextHolds makes a chunk of the next holds that were open when the scan began.
 func (s *scan) nextHolds() Chunk {
 	m, next := &s.manifest, s.holds[0]
-	chunk := Chunk{From: m.From, Index: len(m.Chunks), Data: canon.Encode(holdList(&next.holds))}
+	chunk := Chunk{From: m.From, Index: len(m.Chunks), Data: canon.Encode(canon.Func(next.codeData))}
 	m.Chunks = append(m.Chunks, ChunkInfo{Book: next.book, Holds: true, Height: m.From})
 	s.holds, s.unhashed = s.holds[1:], append(s.unhashed, chunk.Data)
 	if len(s.holds) == 0 {
-		s.holds = nil // frees the copy
+		s.holds = nil // frees the lists
 	}
 	return chunk
 }

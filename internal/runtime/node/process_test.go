@@ -65,3 +65,13 @@ func TestTheMemoryLimitHoldsWhileTheStateIsLoaded(t *testing.T) {
 		t.Errorf("the state was loaded with a limit of %d MiB", limit>>20)
 	}
 }
+
+// Open holds and queues are neither balances nor garbage.
+func TestTheDefaultMemoryLimitStaysAboveWhatIsLive(t *testing.T) {
+	live := make([]byte, margin)
+	runtime.GC()
+	if limit := (&node{setup: &config.Setup{}}).memoryLimit(0); limit < margin+minGarbage {
+		t.Errorf("with %d MiB live, the limit is %d MiB", len(live)>>20, limit>>20)
+	}
+	runtime.KeepAlive(live)
+}
