@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Remains, in a page's number, asks for whatever the disk has of that page, sound or not. Programs that do not know it refuse.
+// Remains is set in a page's number to ask for whatever the disk has of that page, sound or not. Programs that do not know it refuse.
 const Remains = 1 << 31
 
 // maxSalvages is how many pages one sweep tries to join. Each keeps a copy from every source that it tries.
