@@ -31,6 +31,8 @@ type cluster struct {
 	drop func(from, to ledger.ValidatorID, m wire.Message) bool
 	// delay, if not nil, says how much longer than a hop a message takes. It sees through relays too.
 	delay func(m wire.Message) time.Duration
+	// distance, if not nil, does the same for every message between two validators.
+	distance func(from, to ledger.ValidatorID) time.Duration
 
 	log      *chain.State // follows the first validator to commit each block
 	blocks   []*proof.Block
@@ -138,6 +140,9 @@ func (c *cluster) post(from, to ledger.ValidatorID, m wire.Message) {
 		at := c.now.Add(hop)
 		if c.delay != nil {
 			at = at.Add(c.delay(inner))
+		}
+		if c.distance != nil {
+			at = at.Add(c.distance(from, to))
 		}
 		c.mail = slices.Insert(c.mail, sort.Search(len(c.mail), func(i int) bool { return c.mail[i].at.After(at) }), letter{at, from, to, m})
 	}

@@ -1,0 +1,51 @@
+package validator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// payNowAndThen returns the longest wait of some payments, with an idle log between them.
+func (c *cluster) payNowAndThen(count int) (longest time.Duration) {
+	for i := range count {
+		longest = max(longest, c.commit(c.payment()))
+		c.run(time.Duration(i%7) * 700 * time.Millisecond)
+	}
+	return longest
+}
+
+func TestACommitteeThatNeedsADistantMemberGoesOn(t *testing.T) {
+	for seed := range uint64(4) {
+		c := newCluster(t, testnet.Shape{Seed: seed, Committees: 1, Size: 4, Reserves: 3, EpochRounds: 12000, Protocol: ledger.LatestProtocol})
+		at := c.log.Epoch()
+		others := slices.DeleteFunc(slices.Clone(c.members(0)), func(id ledger.ValidatorID) bool { return id == at.SealLeader || id == at.Leader(at.Plan, 0) })
+		c.nodes[others[0]].dead = true
+		c.distance = func(from, to ledger.ValidatorID) time.Duration {
+			if from == others[1] || to == others[1] {
+				return 150 * time.Millisecond
+			}
+			return 0
+		}
+		if longest := c.payNowAndThen(60); longest > 4*time.Second {
+			t.Errorf("seed %d: a payment waited %v; the events are %v", seed, longest, c.events)
+		} else {
+			t.Log(longest, c.events)
+		}
+	}
+}
+
+func TestADistantFleetKeepsItsLeaders(t *testing.T) {
+	for _, way := range []time.Duration{100 * time.Millisecond, 130 * time.Millisecond, 170 * time.Millisecond} {
+		c := newCluster(t, testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12000, Protocol: ledger.LatestProtocol})
+		c.distance = func(_, _ ledger.ValidatorID) time.Duration { return way }
+		c.run(20 * time.Second)
+		clear(c.events)
+		if longest := c.payNowAndThen(40); c.events["committee_view"]+c.events["seal_view"] > 0 {
+			t.Errorf("%v apart: a payment waited %v, and the events are %v", way, longest, c.events)
+		}
+	}
+}
