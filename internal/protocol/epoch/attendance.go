@@ -29,6 +29,14 @@ func (s *State) noteAttendance(members []ledger.ValidatorID, report ledger.Atten
 	}
 }
 
+// ReportEvery returns after how many rounds even an idle committee has a batch, to say who attends. That is often just before a draw.
+func (s *State) ReportEvery(params ledger.Params, round uint64) uint64 {
+	if s.signed != nil && s.Next == nil && round+params.Window+Notice(params) >= s.Plan.LastRound {
+		return params.Window / 4
+	}
+	return 2 * params.Window
+}
+
 // Witnessed returns the state that knows who signed the last header. From protocol 5 on, it comes before each After.
 // A seal needs only a quorum, so one that is not in it may merely be slow. But nobody can put the dead in it.
 func (s *State) Witnessed(fleet proof.Group, votes *proof.Votes) *State {

@@ -151,7 +151,9 @@ func (c *cluster) post(from, to ledger.ValidatorID, m wire.Message) {
 func (c *cluster) step(id ledger.ValidatorID) {
 	v := c.nodes[id]
 	effects, deadline := v.Step(c.now.Add(v.clock))
-	v.wakeAt = deadline.Add(-v.clock)
+	if v.wakeAt = deadline.Add(-v.clock); v.wakeAt.After(c.now) && v.wakeAt.Sub(c.now) < time.Microsecond {
+		v.wakeAt = c.now.Add(time.Microsecond) // no timer is finer, and rounding can move a deadline by a nanosecond at each step
+	}
 	if err := v.CheckInvariants(); err != nil || effects.Fatal != nil {
 		c.t.Fatalf("validator %d: %v, %v", id, err, effects.Fatal)
 	}

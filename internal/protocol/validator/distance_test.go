@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+func usualRounds(g *ledger.Genesis) { g.Params.Round, g.Params.Window = ledger.DefaultRound, 48 }
+
 // payNowAndThen returns the longest wait of some payments, with an idle log between them.
 func (c *cluster) payNowAndThen(count int) (longest time.Duration) {
 	for i := range count {
@@ -20,7 +22,7 @@ func (c *cluster) payNowAndThen(count int) (longest time.Duration) {
 
 func TestACommitteeThatNeedsADistantMemberGoesOn(t *testing.T) {
 	for seed := range uint64(4) {
-		c := newCluster(t, testnet.Shape{Seed: seed, Committees: 1, Size: 4, Reserves: 3, EpochRounds: 12000, Protocol: ledger.LatestProtocol})
+		c := newCluster(t, testnet.Shape{Seed: seed, Committees: 1, Size: 4, Reserves: 3, EpochRounds: 12000, Protocol: ledger.LatestProtocol, Edit: usualRounds})
 		at := c.log.Epoch()
 		others := slices.DeleteFunc(slices.Clone(c.members(0)), func(id ledger.ValidatorID) bool { return id == at.SealLeader || id == at.Leader(at.Plan, 0) })
 		c.nodes[others[0]].dead = true
@@ -30,17 +32,15 @@ func TestACommitteeThatNeedsADistantMemberGoesOn(t *testing.T) {
 			}
 			return 0
 		}
-		if longest := c.payNowAndThen(60); longest > 4*time.Second {
+		if longest := c.payNowAndThen(60); longest > 8*time.Second { // the published bound
 			t.Errorf("seed %d: a payment waited %v; the events are %v", seed, longest, c.events)
-		} else {
-			t.Log(longest, c.events)
 		}
 	}
 }
 
 func TestADistantFleetKeepsItsLeaders(t *testing.T) {
 	for _, way := range []time.Duration{100 * time.Millisecond, 130 * time.Millisecond, 170 * time.Millisecond} {
-		c := newCluster(t, testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12000, Protocol: ledger.LatestProtocol})
+		c := newCluster(t, testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12000, Protocol: ledger.LatestProtocol, Edit: usualRounds})
 		c.distance = func(_, _ ledger.ValidatorID) time.Duration { return way }
 		c.run(20 * time.Second)
 		clear(c.events)

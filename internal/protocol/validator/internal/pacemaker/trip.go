@@ -10,7 +10,7 @@ import (
 const (
 	// maxTrip, in graces, is the longest round trip that is believed.
 	maxTrip = 5
-	// tripMemory, in graces, is for how long a committee's need of more time is remembered.
+	// tripMemory, in graces, is how long it takes to forget one grace of a committee's need.
 	tripMemory = 600
 	// starvedAfter is by how many a committee's fenced batches must outnumber its ordered ones. One leader is replaced sooner.
 	starvedAfter = 3
@@ -39,17 +39,14 @@ func (p *Pacemaker) SawClosing(committee int, ordered bool) {
 		t.starved[committee] = max(t.starved[committee]-1, 0)
 	} else if t.starved[committee]++; t.starved[committee] == starvedAfter {
 		t.starved[committee]--
-		t.needed, t.neededAt = max(p.trip(), grace)+grace, p.env.Now
+		t.needed, t.neededAt = max(p.trip(), 2*grace)+grace, p.env.Now
 	}
 }
 
 // trip returns the estimate, or zero if the configured times will do.
 func (p *Pacemaker) trip() time.Duration {
 	t, grace := &p.trips, p.usual.Grace
-	trip := slices.Min(t.commits[:])
-	if p.env.Now.Sub(t.neededAt) < tripMemory*grace {
-		trip = max(trip, t.needed)
-	}
+	trip := max(slices.Min(t.commits[:]), t.needed-p.env.Now.Sub(t.neededAt)/tripMemory)
 	if trip < grace*3/2 {
 		return 0
 	}
