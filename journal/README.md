@@ -448,3 +448,54 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [An answer that did not fit its payment got `ACSC`](bug-411-misfitting-answer-gets-acsc.md)
 - [A corrected file stayed rejected](bug-412-corrected-file-stays-rejected.md)
 - [A file that e0575b3 had logged as early became a duplicate](bug-413-early-file-becomes-a-duplicate.md)
+- [102: gateways, feeds and consoles missed a second log](bug-102-gateways-missed-a-second-log.md)
+- [103: founders can forge a receipt for a verifier that has only genesis](bug-103-founders-forge-a-receipt.md)
+- [104: a brief jump of all clocks stopped the log for as long as the jump (partly open)](bug-104-a-brief-jump-of-all-clocks.md)
+- [105: the log took amendments that only the commands refused (partly open)](bug-105-amendments-that-the-log-took.md)
+- [107: one block that nobody had kept older ones from being fetched](bug-107-blocks-below-a-lost-one.md)
+- [108: another's votes and blocks passed for a validator's own](bug-108-another-validators-votes.md)
+- [110: going back to c7b185c after a failed switch deleted blocks](bug-110-going-back-after-a-failed-switch.md)
+- [An instant payment outlasted its time limit](bug-112-instant-payment-outlasts-its-limit.md)
+- [117: liars that gave a replay one block were never passed over](bug-117-sources-that-gave-one-block.md)
+- [118: a committee kept all its members](bug-118-a-committee-keeps-its-members.md)
+- [119: an audit read nothing in a stall before a roster's first seal](bug-119-audit-before-a-first-seal.md)
+- [120: after a burst, a gateway on a narrow link answered nothing for minutes](bug-120-a-burst-on-a-narrow-link.md)
+- [128: eight busy tokens rebuilt a backlog of minutes](bug-128-busy-tokens.md)
+- [Four cases in which a gateway gave no answer in time](bug-130-gateways-that-give-no-answer.md)
+- [131: three costs had no ration](bug-131-costs-without-a-ration.md)
+- [132: former keys that are stolen within the trust period](bug-132-former-keys-within-the-trust-period.md)
+- [138: a pending switch held up suspensions](bug-138-suspensions-during-a-switch.md)
+- [213: a running gateway missed a shorter second log](bug-213-shorter-second-log.md)
+- [214: anchors did not stop a second log](bug-214-anchors-and-a-second-log.md)
+- [Under c7b185c, the retry of a paid transfer with a memo is a conflict](bug-259-memo-retry-after-going-back.md)
+- [266: a replay asked for a large block again and again](bug-266-answers-that-were-arriving.md)
+- [267 and 126: draws counted on validators that were dead](bug-267-draws-count-on-the-absent.md)
+- [268: a lane's only working committee was benched](bug-268-the-last-working-committee.md)
+- [269: deadlines ignored round trips](bug-269-deadlines-and-round-trips.md)
+- [275: millions of open holds stopped the log at each checkpoint](bug-275-open-holds-stopped-the-log.md)
+- [276: trust ran out in programs that were connected, or had a new anchor](bug-276-trust-ran-out.md)
+- [A hold that no validator gave stopped the events](bug-280-lost-hold-stops-the-events.md)
+- [A deputy or a forwarder took nothing, for want of a key](bug-281-gateway-without-a-key.md)
+- [False returns held up all of a payee's events](bug-291-false-returns-hold-up-events.md)
+- [301: long lists got 414 behind nginx](bug-301-long-lists-behind-nginx.md)
+- [A waiting transfer was logged after its token was revoked](bug-304-transfer-outlives-its-token.md)
+- [405: a command that could not print hid the key that it had paid](bug-405-a-failed-print-hid-the-key.md)
+- [A gateway of e0575b3 pays what a newer one has rejected](bug-414-older-gateway-pays-a-rejected-payment.md)
+- [415: a disk that e0575b3 had rebuilt was doubted at the next upgrade](bug-415-rebuilt-disk-is-doubted.md)
+- [A rejected transaction was paid by a copy that waited elsewhere](bug-416-rejected-and-paid-by-a-waiting-copy.md)
+- [A rejected recall was delivered](bug-417-rejected-recall-is-delivered.md)
+- [A paid transaction was a duplicate once its texts were trimmed](bug-418-trimmed-copy-is-a-duplicate.md)
+- [420: rows were called forgotten, and then paid](bug-420-forgotten-and-then-paid.md)
+- [421: a client stayed at a gateway that refused its keys](bug-421-clients-stayed-at-a-horizon.md)
+- [422: a rotation was stuck on its own draft](bug-422-a-rotation-stuck-on-its-draft.md)
+- [423: an anchor that was dated ahead was never replaced](bug-423-anchor-dated-ahead.md)
+- [424: an audit's export still destroyed some keys](bug-424-exports-destroyed-keys.md)
+- [425: a validator wrote its anchor over its configuration](bug-425-an-anchor-replaced-the-configuration.md)
+- [426: one byte stopped the outbox](bug-426-one-byte-stopped-the-outbox.md)
+- [After going back for a while, a gateway denied a recall](bug-427-recall-unknown-after-going-back.md)
+- [An upgraded folder did not find an acceptance by its reference](bug-428-upgraded-folder-misses-a-reference.md)
+- [429: a validator that once lacked a thing was never asked again](bug-429-once-gone-never-asked-again.md)
+- [440: a volume passed for the log's own when a block could not be read](bug-440-a-volume-passed-unread.md)
+- [450: true updates could be over the limit of a frame](bug-450-updates-over-the-limit-of-a-frame.md)
+- [A second return of a lost payment stopped the events](bug-480-second-return-stops-the-events.md)
+- [481: a validator called a block gone when it could not read it](bug-481-unreadable-blocks-were-called-gone.md)

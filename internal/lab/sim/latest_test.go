@@ -7,14 +7,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// underLatest has scenarios begin with the latest protocol, as new networks do.
-func underLatest(scenarios func(uint64) Scenario) func(uint64) Scenario {
+// under has scenarios begin with one protocol, whatever their seeds.
+func under(protocol ledger.Protocol, scenarios func(uint64) Scenario) func(uint64) Scenario {
 	return func(seed uint64) Scenario {
 		scenario := scenarios(seed)
 		draw := scenario.shape
 		scenario.shape = func(random *rand.Rand) Shape {
 			shape := draw(random)
-			shape.Protocol = ledger.LatestProtocol
+			shape.Protocol = protocol
 			return shape
 		}
 		return scenario
@@ -22,10 +22,10 @@ func underLatest(scenarios func(uint64) Scenario) func(uint64) Scenario {
 }
 
 func TestSeedsUnderTheLatestProtocol(t *testing.T) {
-	requireReached(t, sweep(t, *seeds/6, underLatest(Mixed)), "slot fenced", "bundle skipped as repeated", "answer to balances")
+	requireReached(t, sweep(t, *seeds/6, under(ledger.LatestProtocol, Mixed)), "slot fenced", "bundle skipped as repeated", "answer to balances")
 }
 
 func TestNoReadIsForgedUnderTheLatestProtocol(t *testing.T) {
-	summary := sweep(t, *seeds/10, underLatest(only(t, "forged-reads")))
+	summary := sweep(t, *seeds/10, under(ledger.LatestProtocol, only(t, "forged-reads")))
 	requireReached(t, summary, "forged Update", "forged Updates", "forged Part", "forged Chunk", "writer: false_answer", "answer to balances")
 }

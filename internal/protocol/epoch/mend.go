@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -14,12 +15,15 @@ const (
 	flawOperator = 1 << 40 // for each seat over an operator's share
 	flawNoQuorum = 1 << 35 // for a committee that lacks one, and for each member that it lacks
 	flawDead     = 1 << 30 // for each missing member beyond f
-	flawUnmoved  = 1 << 25 // for each newcomer short of a quarter
-	flawRegion   = 1 << 20 // for each seat over a region's share
+	flawRegion   = 1 << 25 // for each seat over a region's share
+	flawUnmoved  = 1 << 20 // for each newcomer short of a quarter
 	flawNoSpare  = 1 << 15 // for a committee that can do without no further member
 	flawColumn   = 1 << 10 // for an exchange between columns, which takes new connections
 	flawNotDue   = 1 << 8  // for an exchange of a seat that this epoch does not deal
 )
+
+// longestChain is how many exchanges are tried together. Luck decides between equal ones, so up to mostChains are tried.
+const longestChain, mostChains = 8, 4
 
 // row is a committee that is being mended, with counts of its members.
 type row struct {
@@ -75,7 +79,7 @@ func (r *row) wants(out, in ledger.ValidatorID) bool {
 	}
 	return r.missing > ledger.Faults(len(r.members)) && r.dead(out) > r.dead(in) ||
 		r.unmoved > 0 && r.sat[out] && !r.sat[in] ||
-		r.crowding > 0 && room(out) < 0 && room(in) > 0
+		r.crowding > 0 && room(out) < 0 && room(in) >= 0
 }
 
 // exchange is of a seat in one row with a seat in another.
@@ -121,35 +125,58 @@ func (s Seating) mended(d *draw, epoch uint64, before Seating) Seating {
 	return s
 }
 
-// mend makes the best exchange that this committee wants, and reports whether any lessens the flaws of both rows together.
+// mend makes the best exchange that this committee wants, if that lessens the flaws of all rows together, and reports whether it did.
+// A newcomer may crowd its region until a further member has gone. So to get one, it tries a chain of exchanges.
 func (r *row) mend(rows []*row, quarter int) bool {
-	if r.flaws() <= flawNoSpare {
-		return false
+	for try := 0; r.flaws() > flawNoSpare && (try == 0 || r.unmoved > 0 && try < mostChains); try++ {
+		if r.tryChain(rows, quarter) {
+			return true
+		}
 	}
-	var best exchange
-	var least int64
+	return false
+}
+
+func (r *row) tryChain(rows []*row, quarter int) bool {
+	var chain []exchange
+	var growth int64
+	for short := r.unmoved > 0; len(chain) == 0 || short && len(chain) < longestChain; {
+		e, found := r.best(rows, quarter, chain)
+		if !found {
+			break
+		}
+		if chain, growth = append(chain, e), growth+e.flip(); growth < 0 {
+			return true
+		}
+	}
+	for _, e := range slices.Backward(chain) {
+		e.flip()
+	}
+	return false
+}
+
+// best returns the wanted exchange that adds the fewest flaws, among the seats that some others have left alone.
+func (r *row) best(rows []*row, quarter int, made []exchange) (best exchange, found bool) {
+	least := int64(math.MaxInt64)
 	for _, there := range rows {
 		for seat, out := range r.members {
 			for another, in := range there.members {
-				if there == r || !r.wants(out, in) {
+				overlaps := func(e exchange) bool { return e.seat == seat || e.there == there && e.another == another }
+				if there == r || !r.wants(out, in) || slices.ContainsFunc(made, overlaps) {
 					continue
 				}
 				e := exchange{r, there, seat, another}
-				growth := e.flip()
-				if e.flip(); growth >= 0 {
-					continue
-				}
-				if there.draw != nil && seat != another {
+				growth := e.flip() + int64(r.random.Uint64()%costLuck)
+				if e.flip(); there.draw != nil && seat != another {
 					growth += flawColumn
 				}
 				if seat%4 != quarter {
 					growth += flawNotDue
 				}
-				if growth += int64(r.random.Uint64() % costLuck); growth < least {
-					best, least = e, growth
+				if growth < least {
+					best, least, found = e, growth, true
 				}
 			}
 		}
 	}
-	return least < 0 && best.flip() < 0
+	return best, found
 }

@@ -115,6 +115,24 @@ func TestAQuarterOfEveryCommitteeMoves(t *testing.T) {
 	}
 }
 
+// The deal alone keeps these within their shares.
+func TestExchangesCrowdNoRegion(t *testing.T) {
+	for seed := range uint64(30) {
+		shape := testnet.Shape{Seed: seed, Committees: 2, Size: 4, Operators: 4, EpochRounds: 96, Protocol: mending}
+		shape.Edit = func(g *ledger.Genesis) {
+			for i := range g.Validators {
+				g.Validators[i].Region = fmt.Sprint((i + i/4*int(seed)) % 4)
+			}
+		}
+		for f := newFleet(t, testnet.New(shape).Roster); f.Plan.Epoch < 8; {
+			before, crowd := f.Plan, most(f, region)
+			if f.turn(f.roster); most(f, region) > crowd || f.newcomers(0, before) == 0 {
+				t.Fatalf("seed %d: a region has %d seats in epoch %d, and %d have moved", seed, most(f, region), f.Plan.Epoch, f.newcomers(0, before))
+			}
+		}
+	}
+}
+
 func TestALanesOnlyWorkingCommitteeIsNotBenched(t *testing.T) {
 	for protocol := ledger.FirstProtocol; protocol <= ledger.LatestProtocol; protocol++ {
 		for name, story := range map[string][][2]proof.SlotState{

@@ -39,6 +39,7 @@ type cluster struct {
 	sealedAt []time.Time
 	events   map[string]int
 	writer   *testnet.Writer
+	refused  uint64 // the last round for which a leader refused its booking
 }
 
 type node struct {
@@ -160,6 +161,8 @@ func (c *cluster) step(id ledger.ValidatorID) {
 	for _, e := range slices.Concat(effects.Send, effects.Cast) {
 		if e.To.Role == wire.Validator {
 			c.post(id, ledger.ValidatorID(e.To.ID), e.Message)
+		} else if answer, ok := e.Message.(*wire.Booking); ok && !answer.Booked {
+			c.refused = answer.Round
 		}
 	}
 	for _, e := range effects.Events {

@@ -168,7 +168,7 @@ const reportedBatches = 4
 
 // nextEpoch shows the draw some slots of each committee, as they would be closed, and ends the epoch.
 func nextEpoch(roster *ledger.Roster, state *epoch.State, down []bool, random *rand.Rand) *epoch.State {
-	header := proof.Header{Round: state.Plan.LastRound, Proposer: state.SealLeader}
+	header := proof.Header{Version: roster.Protocol, Round: state.Plan.LastRound, Proposer: state.SealLeader}
 	binary.BigEndian.PutUint64(header.Reveal[:], random.Uint64())
 	var slots []proof.Filled
 	for c, committee := range state.Plan.Committees {
@@ -178,7 +178,20 @@ func nextEpoch(roster *ledger.Roster, state *epoch.State, down []bool, random *r
 		}
 		slots = append(slots, slices.Repeat([]proof.Filled{slot}, reportedBatches)...)
 	}
+	if header.Version >= ledger.Protocol5 {
+		state = state.Witnessed(proof.FleetOf(roster), sealWithout(roster, down, random))
+	}
 	return state.After(roster, &header, slots)
+}
+
+// sealWithout returns the votes of a random quorum of those that are up.
+func sealWithout(roster *ledger.Roster, down []bool, random *rand.Rand) *proof.Votes {
+	up := slices.DeleteFunc(random.Perm(len(roster.Fleet)), func(seat int) bool { return down[roster.Fleet[seat]] })
+	signers := proof.NewSigners(len(roster.Fleet))
+	for _, seat := range up[:min(len(up), ledger.Quorum(len(roster.Fleet)))] {
+		signers.Add(seat)
+	}
+	return &proof.Votes{Seal: proof.Certificate{Signers: signers}}
 }
 
 // attend returns what a committee's leader would report of a batch, or nothing if too few members are up to prepare one.

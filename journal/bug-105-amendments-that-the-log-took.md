@@ -1,0 +1,16 @@
+# 105: the log took amendments that only the commands refused (partly open)
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**How it showed.** A model read it. Any program could log an approved amendment with more joiners than could ever start, or one that replaced every holder of the log.
+
+**Cause.** Only `amend` counted the validators that stay.
+
+**Fix.** Under protocol 5 the log makes that count, with the same function (`ledger/staying.go`). Those who keep their keys and address must be a quorum of the new fleet, counted from the roster in force and from each pending one.
+
+**Test.** `TestTheLogRefusesMoreJoinersThanCanStart` shows protocol 4 taking what protocol 5 refuses.
+
+**Cost.** No program can re-key more than a third of a fleet in an epoch. `amend` never could.
+
+**What the log cannot judge.** Who has pruned what, and how far a repair has come, are in no block. Two fleets with the same log may differ in both, so a rule of the log must refuse both or neither.
+Refusing both would forbid removing any lost validator that might be an archive. Logging each validator's holdings would be a new feature. So `amend submit` and gateways still make those checks.
