@@ -152,7 +152,7 @@ def coded(r):
         why = s.replace(a, "early", "--accept-risk-of-stall")
         s.claim("K6", why and "--accept-risk-of-loss" in why[1], f"four are not replaced if that leaves nine holders, where it takes ten: {why}")
         s.complete(c[:3])
-        why = s.replace(a, "new")
+        why = s.replace(a, "new", "--accept-risk-of-stall")  # two of them may sit in one committee
         s.claim("K6", not why, f"with all complete, all holders of a shard are replaced: {why}")
         s.complete(r.all, "K6")
         s.claim("K6", [len(group) for group in s.twins()] == [4] * 4, "each shard has four holders again")
