@@ -47,24 +47,28 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	if len(found) > 0 {
 		return nil, found.err()
 	}
-	f.request = func(start, end int) (sender, int) {
-		text, count := whole.Part(start, end)
-		return message{f.Rows[start : start+count], text}.send, count
+	part := func(query string) func(start, end int) (sender, int) {
+		return func(start, end int) (sender, int) {
+			text, count := whole.Part(start, end)
+			return message{f.Rows[start : start+count], text, query}.send, count
+		}
 	}
+	f.request, f.inquiry = part(""), part("&only_logged=true")
 	return f, nil
 }
 
 // message is rows that travel as a pain.001.
 type message struct {
-	rows []Row
-	text []byte
+	rows  []Row
+	text  []byte
+	query string
 }
 
 // rejected is the status of a transaction that is not paid. Its outcome is the standard's code for the reason.
 const rejected api.Status = "rejected"
 
 func (m message) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
-	report, _, err := c.Exchange(ctx, "/v1/iso20022/messages?wait="+wait.String(), m.text)
+	report, _, err := c.Exchange(ctx, "/v1/iso20022/messages?wait="+wait.String()+m.query, m.text)
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type File struct {
 	timeLimit time.Duration // of the rows that are held
 	// request prepares the rows from start until end, or as many of them as a gateway takes at once.
 	request func(start, end int) (send sender, count int)
+	// inquiry is request for a file that has holds, but pays nothing.
+	inquiry func(start, end int) (sender, int)
 
 	began    *uint64 // the log's position before this run, if that is known
 	answered atomic.Int64

@@ -29,6 +29,9 @@ type world struct {
 	fault func(r *http.Request) error
 	// serial is how long the payee takes over each hold in turn, and delay how long over any.
 	serial, delay time.Duration
+	// The ledger itself rejects so many holds at first, for the reason.
+	rejects int
+	reason  string
 
 	mu        sync.Mutex
 	positions map[string]uint64
@@ -37,8 +40,8 @@ type world struct {
 }
 
 type hold struct {
-	end    time.Time
-	lapses bool
+	end              time.Time
+	lapses, rejected bool
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
@@ -101,11 +104,16 @@ func (w *world) serveHolds(out *bytes.Buffer, r *http.Request) error {
 	names, longest := salary.FindAllString(string(body), -1), 10*time.Millisecond
 	w.mu.Lock()
 	for _, name := range names {
-		if _, known := w.holds[name]; !known {
+		_, known := w.holds[name]
+		switch {
+		case known || r.URL.Query().Has("only_logged"):
+		case len(w.holds) < w.rejects:
+			w.holds[name] = hold{rejected: true}
+		default:
 			w.log(name)
 			w.payeeFree = time.Now().Add(max(0, time.Until(w.payeeFree)) + w.serial)
 			takes := time.Until(w.payeeFree) + w.delay
-			w.holds[name] = hold{time.Now().Add(min(takes, ledger.DefaultTimeLimit)), takes > ledger.DefaultTimeLimit}
+			w.holds[name] = hold{time.Now().Add(min(takes, ledger.DefaultTimeLimit)), takes > ledger.DefaultTimeLimit, false}
 		}
 		longest = max(longest, time.Until(w.holds[name].end))
 	}
@@ -116,7 +124,12 @@ func (w *world) serveHolds(out *bytes.Buffer, r *http.Request) error {
 	out.WriteString("<Document>")
 	for _, name := range names {
 		status := "<TxSts>ACSC</TxSts>"
-		if h := w.holds[name]; time.Now().Before(h.end) {
+		if h, known := w.holds[name]; !known {
+			out.WriteString("<TxInfAndSts><TxSts>PDNG</TxSts></TxInfAndSts>")
+			continue
+		} else if h.rejected {
+			status = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>" + w.reason + "</Cd></Rsn></StsRsnInf>"
+		} else if time.Now().Before(h.end) {
 			status = "<TxSts>PDNG</TxSts>"
 		} else if h.lapses {
 			status = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AB05</Cd></Rsn></StsRsnInf>"
@@ -218,6 +231,31 @@ func TestHoldsGoAtTheirPayeesPace(t *testing.T) {
 			w.payAll(t, routedPayroll(t, 450), 250, 210*each) // old rows say nothing of the pace
 		})
 	}
+}
+
+func TestHoldsThatTheLedgerRejectsSayNothingOfThePayeesPace(t *testing.T) {
+	for _, reason := range []string{"AC06", "AM04", "AC01", "AG01"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := world{serial: 300 * time.Millisecond, rejects: 127, reason: reason}
+			if s, err := w.pay(t, routedPayroll(t, 327)); err != nil || s.Posted != 200 {
+				t.Errorf("%s: the summary is %+v, with %v", reason, s, err)
+			}
+		})
+	}
+}
+
+func TestNewHoldsBetweenOldOnesGoAtTheirPayeesPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := world{serial: 300 * time.Millisecond}
+		w.payAll(t, routedPayroll(t, 101), 0, time.Minute)
+		for i := 1; i < 99; i++ { // as if they had been given new identifiers
+			name := fmt.Sprint("Salary ", i)
+			w.positions["former "+name] = w.positions[name]
+			delete(w.positions, name)
+			delete(w.holds, name)
+		}
+		w.payAll(t, routedPayroll(t, 101), 3, time.Minute)
+	})
 }
 
 func TestAFrozenGatewayIsWaitedForOnlyOnce(t *testing.T) {

@@ -2,9 +2,9 @@ package payfile
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -16,9 +16,6 @@ const (
 	// watchEvery is the wait of a request that has holds, and so how closely a payee's time is known.
 	watchEvery = time.Second
 )
-
-// unanswered are the reasons with which the ledger itself ends or refuses a hold.
-var unanswered = []string{"AB05", "TM01", "AM04", "AM13", "AM02"}
 
 // payee is what a processor has shown of its pace.
 type payee struct {
@@ -54,22 +51,33 @@ func (r *run) payInWaves(ctx context.Context) error {
 	w := waves{r, map[ledger.ProcessorID]*payee{}}
 	for start, tried := 0, 0; start < len(r.Rows); {
 		end := min(start+r.batch, len(r.Rows))
-		// An earlier run went in order too. So if it reached a later row, those before that need no pace.
-		skipping := start > tried && !r.isNew(&r.Rows[start-1])
-		if skipping {
-			if err := w.send(ctx, span{end - 1, end}); err != nil {
+		if start > tried && !r.isNew(&r.Rows[start-1]) {
+			if err := w.recall(ctx, span{start, end}); err != nil {
 				return err
 			}
-			tried, skipping = end-1, !r.isNew(&r.Rows[end-1])
+			tried = end - 1
 		}
-		if !skipping {
-			end = w.fit(start, end)
+		for start < end && r.Rows[start].Final() {
+			start++
 		}
+		end = w.fit(start, end)
 		if err := w.send(ctx, span{start, end}); err != nil {
 			return err
 		}
 		start = end
 	}
+	return nil
+}
+
+// recall gets the results that an earlier run has left among some rows, which need no pace. It asks only if that run reached
+// the last of them, since a gateway of e0575b3 submits whatever it is asked about.
+func (w waves) recall(ctx context.Context, rows span) error {
+	if err := w.send(ctx, span{rows.end - 1, rows.end}); err != nil || w.isNew(&w.Rows[rows.end-1]) {
+		return err
+	}
+	ask, count := w.inquiry(rows.start, rows.end)
+	a := w.try(ctx, attempt{span: span{rows.start, rows.start + count}}, ask, watchEvery) // after an error, all are paced
+	w.answered.Add(int64(len(a.answered)))
 	return nil
 }
 
@@ -100,11 +108,11 @@ func (w waves) fit(start, end int) int {
 func (w waves) send(ctx context.Context, wave span) error {
 	began := time.Now()
 	err := w.finish(ctx, watchEvery, func(row *Row) {
-		if !row.held || !w.isNew(row) {
+		if !row.held || !w.isNew(row) || row.Position == 0 || iso20022.MayBeLedgersRefusal(row.Outcome) {
 			return
 		}
 		p := w.payeeOf(row)
-		if p.took = max(time.Since(began), 1); !slices.Contains(unanswered, row.Outcome) {
+		if p.took = max(time.Since(began), 1); row.Outcome != iso20022.NoAnswer {
 			p.answered, p.fastest = p.answered+1, min(p.fastest, p.took)
 		}
 	}, wave)

@@ -17,11 +17,12 @@ import (
 // goes wrong leaves a status pending, and the sender asks again.
 type exchange struct {
 	*Service
-	postponed []int        // see mayEncrypt
-	queued    bool         // so nobody waits for the statuses
-	refused   bool         // see recallRefused
-	arrived   uint64       // how far the gateway had seen the log when the message came
-	due       atomic.Int64 // when the first of the open holds that it answers lapses
+	postponed  []int        // see mayEncrypt
+	queued     bool         // so nobody waits for the statuses
+	refused    bool         // see recallRefused
+	onlyLogged bool         // so no payment is submitted
+	arrived    uint64       // how far the gateway had seen the log when the message came
+	due        atomic.Int64 // when the first of the open holds that it answers lapses
 
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
@@ -89,7 +90,7 @@ func (x *exchange) pay(ctx context.Context) error {
 			x.blame(i, iso20022.Forbidden, x.Foreign(e.From).Detail)
 		case e.From == e.To:
 			x.blame(i, iso20022.WrongAccount, "the debtor's and the creditor's account are the same")
-		case t.Fault == nil && !t.Imminent:
+		case t.Fault == nil && !t.Imminent && !x.onlyLogged:
 			sound = append(sound, i)
 		}
 	}

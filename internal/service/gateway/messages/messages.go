@@ -32,7 +32,10 @@ const (
 	DefaultWait = "2m"
 )
 
-type messageInput struct{ call.Upload }
+type messageInput struct {
+	call.Upload
+	OnlyLogged bool `query:"only_logged" doc:"Pay nothing of a pacs.008 or pain.001. A sound transaction that is not logged yet gets PDNG."`
+}
 
 // Resolve implements huma.Resolver.
 func (in *messageInput) Resolve(ctx huma.Context) []error {
@@ -159,6 +162,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	x := s.exchangeOf(ctx, message, arrived)
+	x.onlyLogged = in.OnlyLogged
 	inTime := func() *api.Problem { return s.CheckInTime(x.due.Load()) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
