@@ -10,6 +10,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** Files appear whole or not at all. A fresh key is taken back if its descriptor is known to lack it.
 
-**Test.** None in the tree: it takes a full disk.
+**Test.** `TestEveryStepOfFoundingCanBeRepeatedAfterAFullDisk`, which was seen to fail with the fix taken out.
 
 **Cost.** None.

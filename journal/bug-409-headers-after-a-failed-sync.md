@@ -10,6 +10,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** A draft whose sync has failed is deleted.
 
-**Test.** None in the tree: it takes a failing disk.
+**Test.** `TestADraftWhoseSyncFailedIsNotGoneOnWith`, which was seen to fail with the fix taken out.
 
 **Cost.** The headers are fetched again.

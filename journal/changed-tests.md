@@ -349,3 +349,18 @@ That reader added tests for three that were less strict:
 - `TestAStalledCommitteesBatchIsFencedAgain` has the old workload. The batch must leave no trace, and the old requirement, that later work is kept, is **expected to fail**.
 - `TestAReplayEasesOffAsSoonAsAHeightIsNotBrisk` and `TestAValidatorThatReplaysGivesWayEvenIfItLeads` test what is left of yielding. The withdrawn promise stays withdrawn.
 - `testRouting` reads the account that the directory chose from the payee's message.
+
+## The less strict tests outside the protocol
+
+| Test | Now |
+|---|---|
+| `TestTheClientIsALightLibrary` | Its old limit of 8 MB is back, and is **expected to fail**. The two newer limits stay |
+| `TestImportsPointDownAndTheCoreIsPure` | `TestTheCoreBuildsWithoutTheFileThatReadsTheClock` closes its gap |
+| `TestAFormerFleetCannotForgeAReceiptOfItsOwnTime` | Its lost case goes through the command line again, in `TestAReceiptStillVerifiesAfterTwoOfItsSignersHaveNewKeys` |
+| The black-box check's memos | `TestNoRequestGetsTwoFinalAnswersOrTakesEffectThoughRefused` repeats encrypted ones under faults |
+| `test/check` after a lost key, `iso-scheme`, and the judge's count of claims | **Not restored.** The old requirement is bug 113 |
+| `stranded` | **Not restored.** It would require a validator with no anchor to trust its peers, as it would a thief's |
+| The searching liar, `TestEachTimeoutEarnsItsPlace`, `TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce`, and the guards of `TestAWipedValidatorFetchesWhatItsArchivesLack` and `TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` | Unchanged |
+
+The black-box scenario `coded` replaces four validators at once. `amend submit` now rightly refuses that if two sit in one committee of four, which broke K6.
+The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its check of the guard against loss are as they were.

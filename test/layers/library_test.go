@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // A processor that imports the client should not have to fetch, vet and link what only validators and tools need.
@@ -111,6 +113,7 @@ func TestTheClientIsALightLibrary(t *testing.T) {
 		t.Errorf("go get of the client fetches %d bytes of this module and %d of others, and the limits are %d and %d",
 			sizes[module], others, maxOwnBytes, maxOthersBytes)
 	}
+	expected.Require(t, sizes[module]+others <= 8e6, "go get of the client fetches %d bytes", sizes[module]+others)
 	if strings.Contains(string(goOutput(t, "list", "-deps", "./client")), "client/diskindex") {
 		t.Error("the client imports the index on disk, which must be optional")
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -24,9 +25,10 @@ func serving(s *testnet.Sealer, last uint64) func(uint64) ([]proof.Header, error
 	}
 }
 
-func TestOnlyHeadersThatLeadToTheAnchorAreListed(t *testing.T) {
+// twoLogs returns a trust that needs a list of headers, its log, and another.
+func twoLogs(t *testing.T) (_ proof.Trust, truth, lie *testnet.Sealer) {
 	n := testnet.New(testnet.Shape{Committees: 1})
-	truth, lie := n.Sealer(), n.Sealer()
+	truth, lie = n.Sealer(), n.Sealer()
 	lie.Writer(0)
 	for range 10 {
 		truth.Seal()
@@ -37,7 +39,28 @@ func TestOnlyHeadersThatLeadToTheAnchorAreListed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	trust, list := proof.Trust{Roster: later, Since: truth.Blocks[8].Header.Mark()}, anchors.HeadersBeside(filepath.Join(t.TempDir(), "genesis"))
+	return proof.Trust{Roster: later, Since: truth.Blocks[8].Header.Mark()}, truth, lie
+}
+
+func TestADraftWhoseSyncFailedIsNotGoneOnWith(t *testing.T) {
+	trust, truth, _ := twoLogs(t)
+	list := anchors.HeadersBeside(filepath.Join(t.TempDir(), "genesis"))
+	draft := string(list) + ".new"
+	if err := syscall.Mkfifo(draft, 0o600); err != nil { // every sync of a pipe fails
+		t.Fatal(err)
+	}
+	failure := list.Write(trust, serving(truth, 0))
+	if _, err := os.Stat(draft); failure == nil || !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("after %v, the draft is still there", failure)
+	}
+	if err := list.Write(trust, serving(truth, 9)); err != nil || list.Lacks(trust) {
+		t.Errorf("the repeat gives %v", err)
+	}
+}
+
+func TestOnlyHeadersThatLeadToTheAnchorAreListed(t *testing.T) {
+	trust, truth, lie := twoLogs(t)
+	list := anchors.HeadersBeside(filepath.Join(t.TempDir(), "genesis"))
 	for i, fetch := range []func(uint64) ([]proof.Header, error){serving(lie, 9), serving(lie, 4), serving(truth, 9), serving(truth, 4)} {
 		if list.Write(trust, fetch) == nil || list.Has(&lie.Blocks[2].Header) || !list.Lacks(trust) {
 			t.Fatalf("source %d, which is false, ends early or follows a false draft, gave a list", i)

@@ -140,6 +140,9 @@ func (d *discord) play(account int) {
 		if t.Returns = returns; rand.IntN(2) == 0 {
 			t.Key = keyDated(time.Now())
 		}
+		if rand.IntN(2) == 0 {
+			t.Memo = "which each gateway encrypts afresh"
+		}
 		return t
 	}
 	payment := &repeated{kind: "pacs.008", account: account, change: -amount, body: pacs008(credit(account, tag("TxId", account)+tag("UETR", uetr), "0.1", ""))}
