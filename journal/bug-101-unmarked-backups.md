@@ -39,3 +39,5 @@ Trusting a copy that reaches the trail would have kept that test, but the trail 
 
 **Cost.** Four syncs before a run's first vote, and one small write beside each later one. A fresh copy is doubted too, so a fleet that moves a third of its folders at once needs `--trust-journal`.
 `dev` adopts copied folders, since it has the trails with them: `TestDevGoesOnInACopyOfItsWholeFolder`.
+A model that tried the fix found one more cost. Operators who give up blocks that a gateway has seen must give `--trust-journal` to a whole quorum, intact laggards included.
+Holding only the seal's signers would spare that, but an old disk whose vote that seal lacks would then vote again. So the hold stays, and its message names the step.

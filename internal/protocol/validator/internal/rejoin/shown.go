@@ -31,14 +31,14 @@ type outside struct {
 
 // behindOutside reports whether a later block is known to have been on a quorum's disks.
 func (r *Rejoiner) behindOutside() bool {
-	height, by := r.anchor.Height, "its anchor"
+	height, by, override := r.anchor.Height, "its anchor", "move its anchors aside"
 	if s := r.shownSeal(); s != nil && s.Header.Height > height {
-		height, by = s.Header.Height, "a client"
+		height, by, override = s.Header.Height, "a client", "restart this validator too with --trust-journal"
 	}
 	behind := height > r.env.Log.Height()+1
 	if behind && !r.env.Now.Before(r.nextHello) {
-		r.env.Event("disks_old", "a quorum is at height %d, but %s shows that height %d was sealed: going on would seal a second log",
-			r.env.Log.Height(), by, height)
+		r.env.Event("disks_old", "a quorum is at height %d, but %s shows that height %d was sealed: going on would seal a second log; "+
+			"find a disk that has those blocks or, if the scheme accepts their loss, %s", r.env.Log.Height(), by, height, override)
 	}
 	return behind
 }
