@@ -14,3 +14,6 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cost.** A forgotten key is sent to the standbys, which makes one with a longer horizon the writer, and pays the key if it was never logged. While a standby is silent, the key stays `pending`.
 That held up the outbox's other rows. Its relay asks the others by itself, so it sets TypeScript's `oneHorizon`.
+
+**What failed.** At first a standby's `pending` replaced the first gateway's results, and one doubted row stopped a whole file. Results are now merged, and `pay` asks about forgotten rows last.
+`TestAStandbyTakesBackNoResult` and `TestAForgottenRowWaitsForTheStandbyAndHoldsUpNoOther` were seen to fail before that.

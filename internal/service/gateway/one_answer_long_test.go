@@ -196,11 +196,12 @@ func (d *discord) askEveryGateway() {
 		for some := range slices.Chunk(d.requests, 32) {
 			var asking sync.WaitGroup
 			for _, r := range some {
+				position := r.position.Load()
 				asking.Go(func() {
 					for began := time.Now(); !d.t.Failed(); time.Sleep(100 * time.Millisecond) {
 						if said, final := r.ask(d.sites[r.processor][i], 5*time.Second); final || said == string(api.Forgotten) {
 							return
-						} else if time.Since(began) > e2e.Patience {
+						} else if time.Since(began) > e2e.Patience || r.position.Load() != position {
 							d.t.Errorf("gateway %d still says %s to %+v, which has got %v", i, said, r.body, r.answers())
 						}
 					}

@@ -72,7 +72,11 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
 	}
 	f.first = leastWelcome(f.Rows)
-	f.request = func(start, end int) (sender, int) { return transfers(f.Rows[start:end]).send, end - start }
+	f.request = func(start, end int) (sender, int) {
+		return func(ctx context.Context, c *api.Caller, wait time.Duration) error {
+			return f.sendJSON(ctx, c, wait, f.Rows[start:end])
+		}, end - start
+	}
 	return f, nil
 }
 
@@ -112,10 +116,7 @@ func checkReference(text string) error {
 	return client.CheckReference(text)
 }
 
-// transfers are rows that travel as JSON.
-type transfers []Row
-
-func (rows transfers) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
+func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, rows []Row) error {
 	request, again := make([]api.Transfer, len(rows)), false
 	for i := range rows {
 		r := &rows[i]
@@ -123,7 +124,11 @@ func (rows transfers) send(ctx context.Context, c *api.Caller, wait time.Duratio
 		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
 	}
 	var answer api.Results
-	if err := c.Submit(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer, again); err != nil {
+	submit := c.Offer
+	if f.confirming {
+		submit = c.Submit
+	}
+	if err := submit(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer, again); err != nil {
 		return err
 	}
 	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r Row) bool { return result.Key == r.Key }) {

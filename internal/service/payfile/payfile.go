@@ -50,8 +50,9 @@ type File struct {
 	// inquiry is request for a file that has holds, but pays nothing.
 	inquiry func(start, end int) (sender, int)
 
-	began    *uint64 // the log's position before this run, if that is known
-	answered atomic.Int64
+	began      *uint64 // the log's position before this run, if that is known
+	answered   atomic.Int64
+	confirming bool // only rows that one gateway has forgotten remain
 }
 
 // sender submits some rows, and notes in each what the gateway knows by the end of a wait.
@@ -70,7 +71,31 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 		return r.payInWaves(ctx)
 	}
 	first := f.first - f.first%min(f.batch, firstWindow)
-	return r.finish(ctx, askFor, func(*Row) {}, span{first, len(f.Rows)}, span{0, first})
+	err := r.finish(ctx, askFor, func(*Row) {}, span{first, len(f.Rows)}, span{0, first})
+	if len(c.Standbys) == 0 {
+		return err
+	}
+	if doubted := f.doubtForgotten(); err == nil { // they come last, so that a silent standby holds up no other row
+		f.confirming = true
+		err = r.finish(ctx, askFor, func(*Row) {}, doubted...)
+	}
+	return err
+}
+
+// doubtForgotten takes back the results that need every gateway's word.
+func (f *File) doubtForgotten() (doubted []span) {
+	for i := range f.Rows {
+		if f.Rows[i].Status != api.Forgotten {
+			continue
+		}
+		f.Rows[i].Status = ""
+		f.answered.Add(-1)
+		if len(doubted) == 0 || doubted[len(doubted)-1].end != i {
+			doubted = append(doubted, span{i, i})
+		}
+		doubted[len(doubted)-1].end++
+	}
+	return doubted
 }
 
 // begin learns where the log stands, since a key's result does not say whether this run has logged it.

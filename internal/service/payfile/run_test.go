@@ -29,6 +29,8 @@ type world struct {
 	fault func(r *http.Request) error
 	// serial is how long the payee takes over each hold in turn, and delay how long over any.
 	serial, delay time.Duration
+	// unlogged has the gateways that have forgotten the key 0, and those at which all stays pending.
+	unlogged map[string]api.Status
 	// The ledger itself rejects so many holds at first, for the reason.
 	rejects int
 	reason  string
@@ -90,6 +92,10 @@ func (w *world) serve(out *bytes.Buffer, r *http.Request) error {
 	err := json.NewDecoder(r.Body).Decode(&request)
 	var results []string
 	for _, t := range request.Transfers {
+		if status := w.unlogged[r.URL.Host]; status == api.Pending || status != "" && t.Key == "0" {
+			results = append(results, fmt.Sprintf(`{"key": %q, "status": %q}`, t.Key, status))
+			continue
+		}
 		results = append(results, fmt.Sprintf(`{"key": %q, "status": "committed", "outcome": "posted", "position": %d}`, t.Key, w.log(t.Key)))
 	}
 	fmt.Fprintf(out, `{"results": [%s]}`, strings.Join(results, ","))
@@ -301,6 +307,17 @@ func TestARequestThatIsTooLargeOrTooSlowIsSplit(t *testing.T) {
 				return nil
 			}}
 			w.payAll(t, table(t, 1000), 0, 10*time.Second)
+		})
+	}
+}
+
+func TestAForgottenRowWaitsForTheStandbyAndHoldsUpNoOther(t *testing.T) {
+	for standby, want := range map[api.Status]api.Status{api.Pending: api.Pending, api.Forgotten: api.Forgotten, "": api.Committed} {
+		synctest.Test(t, func(t *testing.T) {
+			w, file := world{unlogged: map[string]api.Status{"first": api.Forgotten, "standby": standby}}, table(t, 2000)
+			if s, err := w.pay(t, file); s.Posted < 1999 || file.Rows[0].Status != want {
+				t.Errorf("beside %q, the row is %s, and the summary %+v, with %v", standby, file.Rows[0].Status, s, err)
+			}
 		})
 	}
 }

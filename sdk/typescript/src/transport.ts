@@ -121,11 +121,14 @@ export class Transport {
 
   /**
    * Makes one attempt, and gives the body of a 200 to `read`. Whatever goes wrong, it throws a Failure.
-   * What a gateway refuses for its horizon is offered to the others.
+   * What a gateway refuses for its horizon is offered to the others that are ready.
    */
   async exchange<T>(request: Request, signal: AbortSignal, read: Reader<T>, first = this.current): Promise<T> {
     let refusal: Failure | undefined;
     for (const gateway of this.inTurn(first)) {
+      if (refusal && (await this.readiness(gateway, signal)) !== 200) {
+        continue;
+      }
       try {
         const answer = await this.exchangeWith(gateway, request, signal, read);
         if (refusal) {
@@ -160,6 +163,9 @@ export class Transport {
   async *stream(request: Request, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array, never> {
     let refusal: Failure | undefined;
     for (const gateway of this.inTurn(this.current)) {
+      if (refusal && (await this.readiness(gateway, signal)) !== 200) {
+        continue;
+      }
       try {
         yield* this.streamFrom(gateway, request, signal);
       } catch (error) {
@@ -230,6 +236,7 @@ export class Transport {
    */
   private blame(gateway: number, error: unknown, signal: AbortSignal | undefined): Failure {
     const failure = error instanceof Failure ? error : new Failure(error, true);
+    failure.gateway = gateway;
     const problem = failure.cause instanceof Refusal ? failure.cause.problem : undefined;
     const atFault = problem ? problem.status >= 500 || problem.status === 401 || problem.behind : failure.passing;
     if (atFault && !signal?.aborted && gateway === this.current) {
@@ -267,18 +274,23 @@ export class Transport {
   /** One that answers some calls and not others may be slow, or cut off and answering from its disk. Only it can tell. */
   private async leaveUnlessReady(): Promise<void> {
     const gateway = this.current;
-    const attempt = new Watchdog(undefined);
+    // One that is down or silent is left by the calls themselves.
+    if ((await this.readiness(gateway, undefined)) === 503 && gateway === this.current) {
+      this.moveOn();
+    }
+  }
+
+  /** Gives the status of `/readyz`, or 0 if none comes. */
+  private async readiness(gateway: number, signal: AbortSignal | undefined): Promise<number> {
+    const attempt = new Watchdog(signal);
     attempt.arm(this.attemptMs);
     try {
       const send = this.options.fetch ?? fetch;
       const { headers } = this;
       const url = new URL(`${this.urls[gateway]}/readyz`);
-      const { status } = await send(url, { method: "GET", headers, signal: attempt.signal, redirect: "manual" });
-      if (status === 503 && gateway === this.current) {
-        this.moveOn();
-      }
+      return (await send(url, { method: "GET", headers, signal: attempt.signal, redirect: "manual" })).status;
     } catch {
-      // one that is down or silent is left by the calls themselves
+      return 0;
     } finally {
       attempt.close();
     }

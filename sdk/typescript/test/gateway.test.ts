@@ -447,3 +447,11 @@ test("what one gateway refuses for its horizon is asked of the others", async (t
   assert.deepEqual((await events.next()).value, { position: 1 });
   await events.return(undefined);
 });
+
+test("what is refused for a horizon is not offered to a gateway that is down behind its proxy", async (t) => {
+  const [narrow, down] = [await serve(t, problem(400, "undated_key")), await serve(t, json({}, 502))];
+  const wide = await serve(t, results(committed("1", 7)));
+  const pay = (...url: string[]) => narrow.connect({ url, timeoutMs: 20_000 }).pay(transfer("1"));
+  await assert.rejects(pay(narrow.url, down.url), refusal("undated_key"));
+  assert.deepEqual(await pay(narrow.url, down.url, wide.url), committed("1", 7));
+});

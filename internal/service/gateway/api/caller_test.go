@@ -184,6 +184,15 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 	}
 }
 
+func TestAStandbyTakesBackNoResult(t *testing.T) {
+	const both = `{"results": [{"key": "1", "status": %q}, {"key": "2", "status": %q}]}`
+	caller := Caller{URL: serve(t, fmt.Sprintf(both, Forgotten, Committed)), Standbys: []string{serve(t, fmt.Sprintf(both, Pending, Pending))}}
+	var answer Results
+	if err := caller.Post(t.Context(), "/", nil, &answer); err != nil || answer.Results[0].Status != Pending || answer.Results[1].Status != Committed {
+		t.Errorf("got %+v (%v)", answer, err)
+	}
+}
+
 func TestAGatewayThatDoesNotRunHoldsNoCopyUntilTheRequestIsSentAgain(t *testing.T) {
 	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address == "stopped:80" {

@@ -77,6 +77,15 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 // That may be of any earlier call, by any program. So such a key stays pending until every gateway has forgotten it, or does not run.
 // Set arrived if a copy was sent just now: a gateway may have passed that on before it ended.
 func (c *Caller) Submit(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
+	return c.submit(ctx, path, request, answer, arrived, true)
+}
+
+// Offer is Submit, but waits for no other gateway unless a copy was sent just now. Whatever is forgotten must then be submitted.
+func (c *Caller) Offer(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
+	return c.submit(ctx, path, request, answer, arrived, false)
+}
+
+func (c *Caller) submit(ctx context.Context, path string, request any, answer *Results, arrived, askAll bool) error {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return err
@@ -94,16 +103,19 @@ func (c *Caller) Submit(ctx context.Context, path string, request any, answer *R
 		if len(said) > 0 && len(said[0]) != len(latest.Results) {
 			return errors.New("two gateways gave different numbers of results")
 		}
-		said, *answer = append(said, latest.Results), latest
+		// Shared receipts must all be of one answer.
+		if said = append(said, latest.Results); answer.Shared == nil || latest.Shared != nil {
+			*answer = latest
+			answer.Results = slices.Clone(latest.Results)
+		}
 		doubted := false
-		answer.Results = slices.Clone(latest.Results)
-		for i, r := range latest.Results {
-			if r.Status == Forgotten {
-				answer.Results[i] = inPlaceOfForgotten(said, i, latest.Shared != nil)
-				doubted = doubted || answer.Results[i].Status == Forgotten || answer.Results[i].Status == Pending
+		for i, r := range answer.Results {
+			if r.Status == Forgotten || r.Status == Pending {
+				answer.Results[i] = bestOf(r, said, i, answer.Shared != nil)
+				doubted = doubted || latest.Results[i].Status != Committed && slices.ContainsFunc(said, func(all []Result) bool { return all[i].Status == Forgotten })
 			}
 		}
-		if latest.Behind || doubted {
+		if askAll = askAll || arrived || len(said) > 1; latest.Behind || doubted && askAll {
 			return errBehind
 		}
 		return nil
@@ -116,7 +128,7 @@ func (c *Caller) Submit(ctx context.Context, path string, request any, answer *R
 	}
 	// While any entry is pending, the whole request will be sent again, and perhaps to a gateway that does not run now.
 	open := slices.ContainsFunc(answer.Results, func(r Result) bool { return r.Status == Pending })
-	if silent := len(c.urls()) - len(said); silent > absent || silent > 0 && open {
+	if silent := len(c.urls()) - len(said); askAll && (silent > absent || silent > 0 && open) {
 		for i := range answer.Results {
 			if answer.Results[i].Status == Forgotten {
 				answer.Results[i].Status = Pending
@@ -126,9 +138,8 @@ func (c *Caller) Submit(ctx context.Context, path string, request any, answer *R
 	return nil // at worst pending results, which no other gateway bettered
 }
 
-// inPlaceOfForgotten returns what others have said of an entry whose key the last gateway has forgotten. Shared receipts must all be of one answer.
-func inPlaceOfForgotten(said [][]Result, i int, shared bool) Result {
-	r := said[len(said)-1][i]
+// bestOf returns what any gateway knows of an entry that is pending or forgotten at one.
+func bestOf(r Result, said [][]Result, i int, shared bool) Result {
 	for _, results := range said {
 		switch status := results[i].Status; {
 		case status == Conflict, status == Committed && !shared:
