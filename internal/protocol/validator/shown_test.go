@@ -76,13 +76,21 @@ func TestALaterSealKeepsAValidatorFromResuming(t *testing.T) {
 }
 
 func TestASealThatComesTooLateStopsTheSecondLog(t *testing.T) {
-	for _, rounds := range []uint64{1, 9} { // by the first, it is the same log
-		s := restarted(t, newFleet(1, 4), 3)
+	for name, c := range map[string]struct {
+		self   ledger.ValidatorID
+		rounds uint64
+		stops  bool
+	}{
+		"a signer on the same log": {0, 1, false},
+		"a signer on another":      {0, 9, true},
+		"a survivor on another":    {3, 9, false},
+	} {
+		s := restarted(t, newFleet(1, 4), c.self)
 		if !s.resumes() {
 			t.Fatal("it has not resumed")
 		}
-		if s.show(lostSeal(3)); s.forks(idle(s.fleet, rounds)) != (rounds > 1) {
-			t.Errorf("after a block of %d rounds, it stopped: %t", rounds, rounds == 1)
+		if s.show(lostSeal(3)); s.forks(idle(s.fleet, c.rounds)) != c.stops {
+			t.Errorf("%s: it stopped: %t", name, !c.stops)
 		}
 	}
 }

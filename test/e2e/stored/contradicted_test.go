@@ -3,6 +3,7 @@ package stored
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -55,12 +57,15 @@ func TestAGatewaysSealKeepsOldMachinesFromSealingASecondLog(t *testing.T) {
 	n.KillAll()
 	n.Restart(gateway)
 	restore()
-	for _, v := range n.Validators {
-		e2e.Eventually(t, "a validator to find that its disk is old", func() bool {
-			log := string(read(t, v.Log))
-			return strings.Contains(log, "journal_old") || strings.Contains(log, "disks_old") || strings.Contains(log, "two logs have been sealed")
-		})
-	}
+	e2e.Eventually(t, "so many validators to find their disks old that no quorum is left", func() bool {
+		unaware := 0
+		for _, v := range n.Validators {
+			if !regexp.MustCompile("journal_old|disks_old|two logs have been sealed").Match(read(t, v.Log)) {
+				unaware++
+			}
+		}
+		return unaware < ledger.Quorum(len(n.Validators))
+	})
 }
 
 // The console is that of dev, which keeps running.

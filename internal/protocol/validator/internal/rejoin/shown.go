@@ -92,14 +92,20 @@ func (r *Rejoiner) rivalOf(h *proof.Header) *proof.Sealed {
 	return nil
 }
 
-// stopIfForked ends a validator that was shown the seal too late, and has helped to begin a second log.
+// stopIfForked ends a validator that was shown the seal too late, and has helped to begin a second log. Only the seal's signers stop, who are a
+// quorum. Any other may have an intact disk, and be going on with a log that operators have accepted.
 func (r *Rejoiner) stopIfForked() {
-	if s := r.shownSeal(); s != nil {
+	if s := r.shownSeal(); s != nil && r.signedShown() {
 		if rival := r.rivalOf(&s.Header); rival != nil {
 			r.env.Stop(&chain.Fork{Held: chain.PlaceOf(&s.Header), Seal: s, Rival: rival, Err: fmt.Errorf(
 				"it resumed at height %d, and a client has a seal of height %d that this log cannot have", r.from.Height, s.Header.Height)})
 		}
 	}
+}
+
+func (r *Rejoiner) signedShown() bool {
+	seat := proof.FleetOf(r.shown.Roster).Seat(r.env.Self)
+	return seat >= 0 && r.shown.Seal.Signers.Has(seat)
 }
 
 // compareOutside judges a new block. One that holds this start's nonce is younger than the anchor, so it cannot be below that.
