@@ -499,3 +499,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [450: true updates could be over the limit of a frame](bug-450-updates-over-the-limit-of-a-frame.md)
 - [A second return of a lost payment stopped the events](bug-480-second-return-stops-the-events.md)
 - [481: a validator called a block gone when it could not read it](bug-481-unreadable-blocks-were-called-gone.md)
+- [137: the documents contradicted one another](bug-137-documents-contradicted-one-another.md)
+- [419: `pay` still sent holds faster than their payee answered](bug-419-holds-went-unpaced.md)

@@ -25,7 +25,9 @@ It can already leave out as many committees as it can treat so. Safety does not 
 
 **Tried by another.** In a quiet network, validators that died 6 s before a draw were still seated together: an idle committee reported every 4.8 s, and on the batch before. Leaders now report every 0.6 s in the last 2.4 s before a draw.
 `TestAQuietNetworksDrawKnowsOfRecentDeaths` fails without that.
+That tester also had the dead seated together by renaming regions, which made everyone count as changed (`TestRenamingRegionsHidesNoDeath`). And reserves that were known to be dead
+were seated so that a quarter would move, which left no vote to spare (`TestReservesThatAreKnownToBeDeadTakeNoCommitteesLastSpareVote`). Both are mended. Upgrades from e0575b3, of protocols 3 and 4, kept all 19,072 answers.
 
 **Cost.** A byte of state for each validator, and up to four more empty batches for each committee in an epoch. After faults, more than a quarter of a committee may move, and some change their column.
 
-**Still open.** No draw knows of deaths in the 3 s before it, or after it. A committee that they leave without a quorum waits for the next draw. Networks of protocols 3 and 4 keep the old draws until they switch.
+**Still open.** No draw knows of deaths in the 3 s before it, or after it. A committee that they leave without a quorum waits for the next draw. A reserve that died unseated looks like a slow one, and may be seated once, within f. Networks of protocols 3 and 4 keep the old draws until they switch.

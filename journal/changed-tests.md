@@ -364,3 +364,11 @@ That reader added tests for three that were less strict:
 
 The black-box scenario `coded` replaces four validators at once. `amend submit` now rightly refuses that if two sit in one committee of four, which broke K6.
 The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its check of the guard against loss are as they were.
+
+## Protocol 5
+
+- `TestStretchesJoinIntoTheWholeAudit` changes only f keys under protocol 5, which allows no more. A model that did not write that found it as strict: protocols 3 and 4 still change all.
+- The simulator's listed scenarios give one seed in eight to protocol 3, one to 4, and the rest to 5. `TestNoReadIsForged` stays on protocol 3, whose messages it requires.
+- `test/check` expects format 5. The script of bug 104 keeps its clocks fast for 18 s, since validators now sit out 3.
+- The validators' test cluster has no timer finer than a microsecond.
+- A model that wrote neither change read `TestMutualTLSThroughRenewals` and the planted bug `writer-forgets-logged-keys` against e0575b3, and found both as strict.

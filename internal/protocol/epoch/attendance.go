@@ -41,13 +41,14 @@ func (s *State) ReportEvery(params ledger.Params, round uint64) uint64 {
 // A seal needs only a quorum, so one that is not in it may merely be slow. But nobody can put the dead in it.
 func (s *State) Witnessed(fleet proof.Group, votes *proof.Votes) *State {
 	next := *s
-	next.signed = make([]uint8, len(fleet.Roster.Validators))
+	next.signed, next.missed = make([]uint8, len(fleet.Roster.Validators)), make([]uint8, max(len(fleet.Roster.Validators), len(s.missed)))
+	copy(next.missed, s.missed)
 	for id, left := range s.signed {
 		next.signed[id] = left - min(left, 1)
 	}
 	for seat, id := range fleet.Members {
 		if votes.Seal.Signers.Has(seat) || votes.Endorsement != nil && votes.Endorsement.Signers.Has(seat) {
-			next.signed[id] = signedFor
+			next.signed[id], next.missed[id] = signedFor, min(next.missed[id], 1)
 		}
 	}
 	return &next
@@ -74,16 +75,18 @@ func (s *State) absences() func(ledger.ValidatorID) absence {
 }
 
 // doubts, from protocol 5 on, counts only on those who have signed lately, or voted for the last batch of a working committee.
-// One that an amendment adds or changes has yet to start in its new form.
+// One that an amendment adds, moves or re-keys has yet to start in its new form.
 func (s *State) doubts(next *ledger.Roster) func(ledger.ValidatorID) absence {
 	reported, now := s.absences(), next.After(int(s.Plan.Amendments))
 	return func(id ledger.ValidatorID) absence {
 		switch {
-		case !now.Has(id) || now.Validators[id] != next.Validators[id]:
+		case !next.Keeps(now, id):
 			return missing
 		case int(id) < len(s.signed) && s.signed[id] > 0:
 			return present
-		case reported(id) != present || int(id) < len(s.missed) && s.missed[id] > 0 || slices.Contains(s.Plan.Reserves, id):
+		case reported(id) == missing:
+			return lost
+		case reported(id) == unheard || int(id) < len(s.missed) && s.missed[id] > 0 || slices.Contains(s.Plan.Reserves, id):
 			return missing
 		}
 		return present

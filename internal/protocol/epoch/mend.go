@@ -161,7 +161,7 @@ func (r *row) best(rows []*row, quarter int, made []exchange) (best exchange, fo
 		for seat, out := range r.members {
 			for another, in := range there.members {
 				overlaps := func(e exchange) bool { return e.seat == seat || e.there == there && e.another == another }
-				if there == r || !r.wants(out, in) || slices.ContainsFunc(made, overlaps) {
+				if there == r || there.draw == nil && r.traits[in].absent == lost || !r.wants(out, in) || slices.ContainsFunc(made, overlaps) {
 					continue
 				}
 				e := exchange{r, there, seat, another}

@@ -39,6 +39,35 @@ func TestDeadReservesCostNoCommitteeItsQuorum(t *testing.T) {
 	}
 }
 
+func TestReservesThatAreKnownToBeDeadTakeNoCommitteesLastSpareVote(t *testing.T) {
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 7, Reserves: 2, EpochRounds: 96, Protocol: mending}).Roster)
+	f.kill(2, 1)
+	for range 16 {
+		if f.turn(f.roster); f.Plan.Epoch > 4 && f.mostAbsent() > 1 {
+			t.Fatalf("both sit in epoch %d", f.Plan.Epoch)
+		}
+	}
+}
+
+func TestRenamingRegionsHidesNoDeath(t *testing.T) {
+	for seed := range uint64(10) {
+		n := testnet.New(testnet.Shape{Seed: seed, Committees: 2, Size: 4, EpochRounds: 96, Protocol: mending})
+		f, a := newFleet(t, n.Roster), new(ledger.Amendment)
+		f.kill(1, seed)
+		for id, v := range f.roster.Validators {
+			v.Region += " renamed"
+			a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+		}
+		n.Approve(f.roster, ledger.Key{}, a)
+		next, err := f.roster.Amend(n.Scheme, a)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.turn(next)
+		f.requireQuorums(fmt.Sprint("seed ", seed))
+	}
+}
+
 func TestJoinersThatHaveNotStartedCostNoCommitteeItsQuorum(t *testing.T) {
 	for seed := range uint64(10) {
 		n := testnet.New(testnet.Shape{Seed: seed, Committees: 1, Size: 7, EpochRounds: 96, Protocol: mending})

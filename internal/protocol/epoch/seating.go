@@ -37,6 +37,7 @@ const (
 	present absence = iota
 	unheard         // its committee is stalled, so nobody reports on it
 	missing         // the draw does not count on it
+	lost            // and it has missed several batches since it last signed, so it is not merely slow; from protocol 5 on
 )
 
 func allPresent(ledger.ValidatorID) absence { return present }
