@@ -19,7 +19,7 @@ After the deal, a committee with too many others exchanges members, in any seats
 | Have reserves hail the seal's leader | That is a leader's word again |
 
 **What a liar gains.** A leader of the seal can fence a committee just before a draw, and leave its honest members out of four seals. Up to two thirds of that committee are then exchanged for validators that the liar does not choose.
-It can already leave out as many committees as it can treat so. Safety does not depend on seats, and `spec/epoch.m` lets the log choose any plan, so that model stands. The simulator's cartel and lying leaders of the seal now run under protocol 5. None of them aims at this rule.
+It can already leave out as many committees as it can treat so. Safety does not depend on seats, and `spec/epoch.m` lets the log choose any plan, so that model stands. `TestALeaderThatHidesVotesCapturesNoCommittee` plays that liar against the draw: operators' shares still bound its seats. The simulator's liars run under protocol 5 too, but none of them aims at this rule.
 
 **Tests.** `TestDeadReservesCostNoCommitteeItsQuorum`, `TestJoinersThatHaveNotStartedCostNoCommitteeItsQuorum` and `TestTheFirstDrawAfterManyDeathsGivesEveryCommitteeAQuorum` fail under protocol 4. Both scripts hold: the longest wait is 0.1 s, and was 24.
 

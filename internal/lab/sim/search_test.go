@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -130,4 +131,16 @@ func TestOldPlotsDoNoHarm(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDeafSuccessorsStretchNoTenure(t *testing.T) {
+	plot, err := ReadPlot("testdata/open-plots/three-deaf-leaders-in-a-row.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := plot.Play(Options{})
+	if o.Failure != "" && o.Verdict() != "tenure" {
+		t.Fatal(o.Failure)
+	}
+	expected.Require(t, o.Failure == "", "%s", o.Failure)
 }

@@ -111,6 +111,26 @@ func TestTheFirstDrawAfterManyDeathsGivesEveryCommitteeAQuorum(t *testing.T) {
 	}
 }
 
+// A lying leader of the seal has three committees fenced before each draw, and leaves all but its nine operators' votes of theirs out.
+func TestALeaderThatHidesVotesCapturesNoCommittee(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 16, Size: 30, Operators: 30, Regions: 4, EpochRounds: 96, Protocol: mending}).Roster)
+	lies := func(id ledger.ValidatorID) bool { return f.roster.Validators[id].Operator < 9 }
+	f.absent = func(id ledger.ValidatorID) bool {
+		return !lies(id) && slices.ContainsFunc(f.Plan.Committees[:3], func(c proof.Committee) bool { return slices.Contains(c.Members, id) })
+	}
+	f.closed = func(c int) proof.SlotState { return map[bool]proof.SlotState{true: proof.Fenced, false: proof.Ordered}[c < 3] }
+	for range 20 {
+		before := f.Plan
+		f.turn(f.roster)
+		for c, committee := range f.Plan.Committees {
+			if count(committee.Members, lies) > 9 || f.newcomers(c, before) < 7 {
+				t.Fatalf("committee %d has %d liars and %d newcomers in epoch %d", c, count(committee.Members, lies), f.newcomers(c, before), f.Plan.Epoch)
+			}
+		}
+	}
+}
+
 // Operators have unequal numbers of validators, in any regions.
 func TestAQuarterOfEveryCommitteeMoves(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -142,6 +143,22 @@ func TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches(t *testing.T) {
 	if block := c.blocks[at]; block.Seal.View != 3 || block.Header.Endorsers != 0 {
 		t.Errorf("view %d sealed %+v", block.Seal.View, block.Closings())
 	}
+}
+
+func TestACommitteeThatSwallowsSecondDraftsIsBenched(t *testing.T) {
+	c := newCluster(t, steady)
+	guilty := c.apart()
+	c.withholds(guilty)
+	withheld, benched := c.drop, false
+	c.drop = func(from, to ledger.ValidatorID, m wire.Message) bool {
+		draft, isDraft := m.(*wire.Draft)
+		return isDraft && draft.View%2 == 1 && draft.Header.Endorsers != 0 || withheld(from, to, m)
+	}
+	for i := 0; i < 40 && !benched; i++ {
+		c.commit(c.payment())
+		benched = c.log.Epoch().Benched(c.params, guilty)
+	}
+	expected.Require(t, benched, "nobody was benched in 40 payments")
 }
 
 // With no stand-in it cannot be benched, and its members replace leader after leader. The log must go on all the same.
