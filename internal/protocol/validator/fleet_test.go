@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -158,7 +157,9 @@ func TestACommitteeThatSwallowsSecondDraftsIsBenched(t *testing.T) {
 		c.commit(c.payment())
 		benched = c.log.Epoch().Benched(c.params, guilty)
 	}
-	expected.Require(t, benched, "nobody was benched in 40 payments")
+	if !benched {
+		t.Error("nobody was benched in 40 payments")
+	}
 }
 
 // With no stand-in it cannot be benched, and its members replace leader after leader. The log must go on all the same.
