@@ -25,7 +25,9 @@ func (w *world) amend() {
 	if id := ledger.ValidatorID(len(roster.Validators)); int(id) < w.validators() && w.chance(0.7) {
 		described, _, _ := w.secrets.Validator(int(id))
 		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
-		w.after(w.between(0, 20*beat), w.addMachine(id).start)
+		if int(id) == len(w.byID) { // the log may have refused it before
+			w.after(w.between(0, 20*beat), w.addMachine(id).start)
+		}
 		size++
 	}
 	if w.chance(0.7) && size > roster.Genesis.Params.Seats() && faults(size-1) >= w.unreliable() {
