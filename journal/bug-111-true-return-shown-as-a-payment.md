@@ -18,6 +18,6 @@ a camt.053 has the code `unchecked`, and no message is delivered. Waiting for ev
 
 **Left.** The Go feed gives `Returns` unjudged, and `Client.IsReturn` judges it. Judging in the feed was designed, and not built. A verdict needs a client that has reached the present,
 and the client reaches it only as fast as the feed takes blocks. So it would have to drop the blocks, judge, and learn them again, for each old return, and would submit nothing meanwhile.
-Any payer could cause that with one cent. A `History` also needs each entry as it was logged.
+Any payer could cause that with one cent. A `History` also needs each entry as it was logged. `TestTheFeedShowsAFalseReturnAsAPayment` is expected to fail.
 
 **Cost.** Events wait while no archive answers. Behind two million returns, each old payment that is returned takes a reading of its own.

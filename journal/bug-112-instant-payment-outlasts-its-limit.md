@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Test.** `TestATokensMessagesWaitForTheirTurnToBeRead`.
 
 **Cost.** A token can keep all cores reading, where it had half. A larger message that states no `AccptncDtTm` still has its limit counted from its turn.
+
+The test was seen to fail without the fix.

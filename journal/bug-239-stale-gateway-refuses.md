@@ -17,3 +17,5 @@ Returns and rotations still checked dates by themselves, before that. They now c
 **Cost.** Such a refusal takes a seal longer, and does not come in a stall.
 
 **Not chosen.** Holding the entry back until the client is current. It could not be refused then, and a key from the future would be paid when its date came.
+
+Each test was seen to fail without the fix.

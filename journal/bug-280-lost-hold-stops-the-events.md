@@ -13,3 +13,5 @@ A first version asked within the caller's wait. A validator that is down is awai
 **Tests.** `TestEventsSayWhatNoValidatorGives`, `TestTheEndOfAHoldThatNobodyGivesIsShownWithoutIt` and `TestAHoldIsFoundToBeLostThoughEveryCallerGivesUpFirst`.
 
 **Cost.** A consumer that reads during the outage does not get that reference. Each such hold delays the events by about 30 s.
+
+The first test was seen to fail without the fix.

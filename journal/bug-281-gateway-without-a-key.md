@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Tests.** `TestADeputyGetsTheKeyThatTheLogHasNamed` and `TestForwardingBeginsWhileTheLongTermKeyIsDown`.
 
 **Cost.** One signature for each generation, at each gateway with `--forward`.
+
+Each test was seen to fail without the fix.

@@ -14,3 +14,4 @@ The log's list of memo keys has no positions, so entries from before a gateway's
 and one processor can have 4,097 keys. It now remembers 131,072, in up to about 16 MB: see `TestAllKeysOfOneProcessorNeedOneAgreementEach`.
 
 **Left.** Such an entry still costs one failed decryption for each key.
+The second test was seen to fail without the fix.

@@ -13,3 +13,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Cost.** A token file that is unusable for a moment revokes every token, so what waited then must be sent again.
 
 **Left.** An entry that was signed into a bundle, or forwarded, before the revocation may still be logged. A validator that has the bundle needs nothing more from the gateway.
+
+The second test was seen to fail without the fix.

@@ -14,3 +14,5 @@ The key is now looked up in the log. A pacs.004 that fits no payment has its `Rt
 **Tests.** `TestNoAnswerContradictsAnother`, and `TestInstantPayments`, part "checks that are new".
 
 **Cost.** `not_returnable` takes a seal longer. In a stall the return is `pending`.
+
+The first test was seen to fail without the fix.

@@ -13,3 +13,5 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 **Tests.** `TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus`, and `TestInstantPayments`, part "checks that are new".
 
 **Cost.** None.
+
+The first test was seen to fail without the fix.

@@ -14,3 +14,5 @@ Rejecting all of these for good was not chosen. The guide lets a sender correct 
 **Test.** `TestNoWaitingCopyTakesEffectAfterARejection`.
 
 **Cost.** An entry and a seal for each such rejection, and one more look into the index for each message. A corrected message gets `PDNG` once at a gateway that has yet to see the rejection. A gateway of e0575b3 ignores fences.
+
+The test was seen to fail without the fix.

@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Test.** `TestNoWaitingCopyTakesEffectAfterARejection`.
 
 **Cost.** An entry for each such rejection. A recall that came too early needs a new identifier.
+
+The test was seen to fail without the fix.

@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Test.** `TestWhatTellsOneTransactionOfAFileFromAnother`.
 
 **Cost.** That comparison covers what is carried and what is paid. So such a copy needs the same carried header, and an element that is only obeyed does not tell two apart.
+
+The test was seen to fail without the fix.

@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Test.** `TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown`.
 
 **Cost.** None: the posting replaces the earlier mark.
+
+The test was seen to fail without the fix.

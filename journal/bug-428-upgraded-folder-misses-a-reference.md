@@ -13,3 +13,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Cost.** The first start on a folder of e0575b3 indexes its events again.
 
 **Left.** With `--keep-undated`, a run that reaches back beyond the horizon cannot be made again. Its acceptances are not found by their own references until they pass the horizon.
+
+The test was seen to fail without the fix.

@@ -11,3 +11,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Test.** `TestASearchForReturnsSaysGoneOnlyOfBlocksThatItNeeds`.
 
 **Cost.** None.
+
+The test was seen to fail without the fix.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -121,4 +122,29 @@ func TestWhatAnOlderReleaseHasIndexedIsIndexedAgain(t *testing.T) {
 	if page, err := s.WithReference("booked", 0, 10); len(page.Lines) != 1 {
 		t.Errorf("the search gives %+v and %v", page, err)
 	}
+}
+
+func TestAConsumerThatHasMissedNothingGoesOn(t *testing.T) {
+	f := newFixture(100, 1)
+	for i := range uint64(200) {
+		f.seal(100, 50)
+		f.sealer.Seal(f.writers[1].Bundle(testnet.Transfer(1<<40+i, "1:1", "1:2", 1))) // which is no event here
+	}
+	options := f.options(0)
+	options.Horizon = time.Second
+	s, err := Open(t.TempDir(), options)
+	must(t, err)
+	defer s.Close()
+	s.pace.Records = 1 << 30
+	for i, block := range f.sealer.Blocks {
+		if must(t, errors.Join(s.Append(newsOf(block)), s.endSave(true))); (len(f.sealer.Blocks)-i)%40 == 1 {
+			s.beginSave(true)
+			must(t, s.endSave(true))
+		}
+	}
+	if s.Floor() == 0 {
+		t.Fatal("nothing is forgotten")
+	}
+	_, _, err = s.Events(s.Floor()-1, 1)
+	expected.Require(t, err == nil, "it gets %v", err)
 }
