@@ -6,7 +6,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cause.** Revocation ended a token's requests, and not the entries that the client had accepted from them.
 
-**Fix.** It withdraws the token's backlog. The writer drops each entry of that which has not left it, unless another caller waits for the same key.
+**Fix.** It withdraws the token's backlog. The writer drops each entry of that which has not left it, unless a caller that keeps its rights has sent the same.
 
 **Tests.** `TestWithdrawnEntriesAreLoggedOnlyForOthers` and `TestATransferThatWaitsInAStallEndsWithItsToken`.
 

@@ -13,6 +13,11 @@ Rejecting all of these for good was not chosen. The guide lets a sender correct 
 
 **Test.** `TestNoWaitingCopyTakesEffectAfterARejection`.
 
+A model that tested this fix found two holes. A rejection for good met an older fence, and was told without being logged. It is now named again: `TestARejectionIsLoggedThoughAFenceCameFirst`.
+And copies that lay in the sockets of a paused gateway counted as new. For 2 s after a pause, they now count as sent before it: `TestRequestsThatAreReadAfterAPauseCountAsSentBeforeIt`.
+
+**Left.** A copy that a proxy or the network delays cannot be told from a corrected one. Answers have no fence, so a waiting acceptance can settle after a faulty one was rejected.
+
 **Cost.** An entry and a seal for each such rejection, and one more look into the index for each message. A corrected message gets `PDNG` once at a gateway that has yet to see the rejection. A gateway of e0575b3 ignores fences.
 
-The test was seen to fail without the fix.
+The first test was seen to fail without the fix.

@@ -18,6 +18,7 @@ func TestWithdrawnEntriesAreLoggedOnlyForOthers(t *testing.T) {
 		withdrawn[u.requests] = true
 	}
 	others := u.submit(pay(2, 7), pay(4, 1), pay(5, 1))
+	u.submit(pay(3, 7)) // other contents do not keep the first
 	w.run(time.Second)
 	u.Withdraw(withdrawn)
 	key.down = false

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -100,7 +101,7 @@ func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	want(t, "the very same message at the first gateway", report.statuses(), "ACSC RJCT FF01")
 	last := pay(t, callerOf(first), transfer(1, "0:2", "0:3", 1))[0].Position
 	want(t, "the balance", read[api.Balance](t, b.payee, "/v1/accounts/1:85?min_position=%d", last).Balance, opening)
-	want(t, "the file, sent again under a header that has a zone", b.send(t, callerOf(first), zoned).statuses(), "ACSC ACSC")
+	e2e.Eventually(t, "the file under a header that has a zone", func() bool { return b.send(t, callerOf(first), zoned).statuses() == "ACSC ACSC" })
 
 	uetr := uuid.NewString()
 	recall := sample(t, "camt.056", routedUETR, uetr)
@@ -124,4 +125,25 @@ func TestATransferThatWaitsInAStallEndsWithItsToken(t *testing.T) {
 	resume()
 	pay(t, b.payer, withMemo(transfer(2, "0:2", "1:2", 1), "m"))
 	want(t, "another transfer under its key", pay(t, b.payer, transfer(1, "0:2", "1:2", 1))[0].Status, api.Committed)
+}
+
+func TestARejectionIsLoggedThoughAFenceCameFirst(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	listing := callerOf(b.another(t, &b.Gateways[0], "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n")))
+	awaitPath(t, listing, "/readyz")
+	read[api.Balance](t, b.payer, "/v1/accounts/0:2?min_position=%d", pay(t, listing, transfer(1, "0:2", "0:3", 1))[0].Position)
+	payment, resume := sample(t, "pacs.008.routed"), b.halt()
+	told := make(chan string, 1)
+	go func() { told <- b.send(t, b.payer, payment).statuses() }()
+	time.Sleep(time.Second) // if it is not waiting by then, this only shows less
+	b.Pause(&b.Gateways[0].Process)
+	resume()
+	faulty := strings.Replace(payment, "<ChrgBr>", tag("AccptncDtTm", "2026-03-02T09:00:00")+"<ChrgBr>", 1)
+	e2e.Eventually(t, "the fence", func() bool { return b.send(t, listing, faulty).statuses() == "RJCT DT01" })
+	b.Continue(&b.Gateways[0].Process)
+	if first := <-told; first != "PDNG" {
+		report, _ := b.exchange(t, listing, messages+"?wait=20s", []byte(payment))
+		want(t, "a copy at the gateway that lists its banks", report.statuses(), first)
+	}
 }

@@ -134,6 +134,7 @@ func readMessage(body io.Reader) ([]byte, *api.Problem) {
 
 // SubmitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnswer, error) {
+	arrived := s.Arrival()
 	data, p := admission.Receive(ctx, &in.Upload, readMessage)
 	if p != nil {
 		return nil, p
@@ -143,7 +144,6 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	defer who.GiveBack(admission.MessageBytes, size)
-	arrived := s.Client.Progress().Position
 	now, err := s.awaitMessageTime(ctx, who, data) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
 		return nil, err

@@ -197,7 +197,9 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	for k, i := range indexes {
 		claims, own := results[ends[k]:ends[k+1]-1], results[ends[k+1]-1]
 		claimed := slices.ContainsFunc(claims, func(r client.Result) bool { return r.Key == named[k].claim && r.Position != 0 })
-		if own.Status == client.Conflict && own.Position == 0 && !claimed {
+		// A rejection that has met a fence is not logged yet.
+		overtaken := x.transactions[i].Fault != nil && own.Position != 0 && own.Key != entries[ends[k]].Key && slices.Contains(named[k].fence, own.Key)
+		if own.Status == client.Conflict && own.Position == 0 && !claimed || overtaken {
 			again = append(again, i)
 		} else {
 			x.outcomes[i] = named[k].outcomeOf(&x.transactions[i], own)

@@ -7,7 +7,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Withdraw answers Pending for those entries of some requests that have not left the Writer, and that nobody else waits for. It does
+// Withdraw answers Pending for those entries of some requests that have not left the Writer, and that nobody else has submitted too.
+// Whoever waits behind one with other contents gets Pending as well, since those are not kept. It does
 // nothing, and returns false, while the queue may have entries that can still be logged from an earlier bundle.
 func (s *Set) Withdraw(requests map[uint64]bool) (done bool) {
 	if s.recalled {
@@ -38,7 +39,8 @@ func (s *Set) Withdraw(requests map[uint64]bool) (done bool) {
 	stays := func(w Waiter) bool { return !requests[w.request] }
 	for i, entry := range ledger.Entries(s.env.Config.Processor, old.Payload) {
 		w := old.Waiters[i]
-		if stays(w) || slices.ContainsFunc(s.again[entry.Key], stays) && !w.chained {
+		wantsIt := func(other Waiter) bool { return stays(other) && other.contents == w.contents }
+		if stays(w) || slices.ContainsFunc(s.again[entry.Key], wantsIt) && !w.chained {
 			s.queue.add(entry, w)
 		} else if first, pending := s.firstWaiter(entry.Key); pending && first == w {
 			for _, each := range append(s.again[entry.Key], w) {
