@@ -372,3 +372,10 @@ The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its ch
 - `test/check` expects format 5. The script of bug 104 keeps its clocks fast for 18 s, since validators now sit out 3.
 - The validators' test cluster has no timer finer than a microsecond.
 - A model that wrote neither change read `TestMutualTLSThroughRenewals` and the planted bug `writer-forgets-logged-keys` against e0575b3, and found both as strict.
+
+## Large answers
+
+- `TestAReplayAsksEachSilentSourceOnlyOnce` is **less strict** in one respect: it counts only the replay's requests, where it counted every validator's. After the fix of bug 117 the old count was five, against three allowed.
+  A trace showed three of the replay's, one for each silent source, and two polls of a validator that was not behind. Such polls go to random peers and pass over nobody, so the old count held only while they missed the silent.
+- `TestLargeUpdatesComeThroughANarrowLink` was an expected failure. Its link now shows arriving bytes, is shared equally, and can break. Its sizes are the same, and its limit is 20 s for 30.
+- `TestOnePortThatOverstatesItsHeightStopsNoLookUp` was one too. Its validators now state their height, and those of the audit's tests send blocks in the bulk lane, as real ones do.
