@@ -15,4 +15,4 @@ Two cells may be one number if no quote parts them, they read as people write an
 
 **Tests.** `TestATableThatMayBeMisreadIsRefused`, and `TestANumberWithACommaIsRefusedThoughEveryRowIsFull`, which was seen to fail with the first fix. One case of the former required that 1,200 among full rows pay 1. The latter requires its refusal.
 
-**Cost.** A whole file that ends in a number needs a line break there. A file with commas whose references are short numbers, as in `950,101` or `1250,17`, needs quotes, semicolons or its amounts last. The error says so.
+**Cost.** A whole file that ends in a number needs a line break there. A file with commas whose references are short numbers, as in `950,101`, `1250,17` or `950,12 Quay Street`, needs quotes, semicolons or its amounts last. The error says so.

@@ -8,7 +8,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cause.** The list was in the URL, of which nginx takes 8 KB.
 
-**Fix.** Both calls also take their query as the body of a `POST`, which is then served as the `GET`, with its scope and its share of reads. Both clients send a query of over 2,000 bytes so, and use the URL if the gateway is too old for that.
+**Fix.** Both calls also take their query as the body of a `POST`, which is then served as the `GET`, with its scope and its share of reads. Both clients send a query of over 2,000 bytes so, and use the URL if the gateway is too old for that, or a proxy refuses it.
 
 **Weighed, and not done.** A client could split the list. But the balances would no longer be of one position, and a verifier takes one answer.
 

@@ -8,7 +8,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cause.** The guard looked for a key only at a file's start, and only in files that a flag names.
 
-**Fix.** A key counts after any text, if there is more of it than a reference could hold. Every file that an audit opens is checked. Keys in DER, PKCS#12 or UTF-16, which no command reads, are not recognised.
+**Fix.** A key counts after any text, if there is more of it than a reference could hold. Every file that an audit opens is checked. Keys in DER or PKCS#12, which no command reads, are not recognised.
 
 **Tests.** `TestAKeyIsFoundAfterOtherTextButNotInAnExport` and `TestNoFileOfAnAuditReplacesAKey`. Both were seen to fail without the fix.
 

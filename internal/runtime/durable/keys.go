@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -36,6 +37,9 @@ func SpareKey(path string) error {
 	}
 	defer file.Close()
 	start, err := io.ReadAll(io.LimitReader(file, keyWithin))
+	if bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")) { // UTF-16, and a key is all ASCII
+		start = bytes.ReplaceAll(start[2:], []byte{0}, nil)
+	}
 	if keyText.Match(start) {
 		return fmt.Errorf("%s %w", path, ErrKey)
 	}

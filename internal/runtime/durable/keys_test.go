@@ -1,6 +1,9 @@
 package durable
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -21,5 +24,13 @@ func TestAKeyIsFoundAfterOtherTextButNotInAnExport(t *testing.T) {
 		if keyText.MatchString(text) != want {
 			t.Errorf("%q is taken for a key: %t", text, !want)
 		}
+	}
+}
+
+func TestAKeyThatWasSavedInUTF16IsSpared(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	written := os.WriteFile(path, []byte("\xff\xfe"+strings.Join(strings.Split("-----BEGIN PRIVATE KEY-----\n", ""), "\x00")+"\x00"), 0o600)
+	if err := SpareKey(path); written != nil || !errors.Is(err, ErrKey) {
+		t.Error(written, err)
 	}
 }

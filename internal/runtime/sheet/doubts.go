@@ -28,7 +28,7 @@ var (
 	// fixedLength is a UUID or an IBAN, of which a part is never valid.
 	fixedLength = regexp.MustCompile(uuid.String() + `|^XT`)
 	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
-	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+))$`)
+	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+)|\d+,\d\d\D*[^[:xdigit:]]\D*)$`)
 	// oddNumber, such as 250000,101, is far more often two cells.
 	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
 )
@@ -106,11 +106,18 @@ func (t *Table) joined(cells []string, column int) string {
 			return ""
 		}
 	}
-	both := head + "," + strings.TrimSpace(cells[column+1])
-	if bytes.ContainsRune(t.raw, '"') && !strings.Contains(withoutSpace(string(t.raw)), withoutSpace(both)) {
-		return "" // a quote keeps them apart
+	if t.isQuoted(column) || t.isQuoted(column+1) {
+		return ""
 	}
-	return both
+	return head + "," + strings.TrimSpace(cells[column+1])
+}
+
+func (t *Table) isQuoted(column int) bool {
+	first, _ := t.csv.FieldPos(0)
+	line, at := t.csv.FieldPos(column)
+	text := bytes.Split(t.raw, []byte("\n"))
+	text = text[slices.IndexFunc(text, func(line []byte) bool { return len(bytes.TrimSuffix(line, []byte("\r"))) > 0 }):]
+	return bytes.HasPrefix(text[line-first][min(at-1, len(text[line-first])):], []byte(`"`))
 }
 
 func (t *Table) errSplit(both string) error {

@@ -89,7 +89,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	const five = "Wages\nkey,from,to,amount,reference\n1,0:1,1:2,950,\n2,0:1,1:2,950,Rent\n\n3,0:1,1:3,"
 	for _, amount := range []string{
 		"1,200", "1, 200", "1,200 kr", "1,200kr.", "1,200\u00a0zł", "1,200 Swedish kronor", "1,200.50 US$", "1,200.-", "1,200/-", "1,200円",
-		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000",
+		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000", "12,50 € brutto", "12,50euros",
 	} {
 		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
@@ -101,7 +101,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	}
 	for text, amount := range map[string]int64{
 		five + `"1",200`: 1, five + `1,"200"`: 1, five + "1,2001": 1, five + "250000,101": 250000, five + "950,01/2027": 950,
-		five + "950,12 Quay Street": 950, five + "950,12abcdef": 950,
+		five + "950,2 Quay Street": 950, "from,to,key,amount,reference\n0:100,1:2,7,\"100\",1": 100, five + "950,12abcdef": 950,
 		"key;from;to;amount;reference\n1;0:1;1:2;1;200":     1,
 		"key,from,to,reference,amount\n1,0:1,1:2,1,200":     200,
 		"key,amount,from,to,reference\n1,200,0:1,1:2,5":     200,

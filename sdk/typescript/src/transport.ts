@@ -131,8 +131,8 @@ export class Transport {
       }
       try {
         const answer = await this.exchangeWith(gateway, request, signal, read);
-        if (refusal) {
-          this.moveTo(gateway);
+        if (refusal && request.body !== undefined) {
+          this.moveTo(gateway); // which is now the writer
         }
         return answer;
       } catch (error) {
@@ -221,13 +221,21 @@ export class Transport {
       headers.set("Content-Type", "application/x-www-form-urlencoded");
       const form = { method: "POST", headers, body: url.searchParams.toString(), signal, redirect: "manual" } as const;
       const response = await send(new URL(this.urls[gateway] + path), form);
-      if (response.status !== 405) {
-        return successful(response);
+      if (response.status === 200) {
+        return response;
       }
-      await response.text(); // a gateway of e0575b3 takes a list only in its URL
+      // A gateway of e0575b3, or a proxy that allows only GET, takes a list only in its URL.
+      const failure = await failureOf(response);
+      if (failure.cause instanceof Refusal ? response.status !== 405 : failure.passing) {
+        throw failure;
+      }
     }
     const method = body === undefined ? "GET" : "POST";
-    return successful(await send(url, { method, headers: this.headers, body, signal, redirect: "manual" }));
+    const response = await send(url, { method, headers: this.headers, body, signal, redirect: "manual" });
+    if (response.status !== 200) {
+      throw await failureOf(response);
+    }
+    return response;
   }
 
   /**
@@ -312,13 +320,6 @@ function passOver(failure: Failure, refusal: Failure | undefined): Failure {
     throw failure;
   }
   return refusal ?? failure;
-}
-
-async function successful(response: Response): Promise<Response> {
-  if (response.status !== 200) {
-    throw await failureOf(response);
-  }
-  return response;
 }
 
 async function failureOf(response: Response): Promise<Failure> {

@@ -455,3 +455,17 @@ test("what is refused for a horizon is not offered to a gateway that is down beh
   await assert.rejects(pay(narrow.url, down.url), refusal("undated_key"));
   assert.deepEqual(await pay(narrow.url, down.url, wide.url), committed("1", 7));
 });
+
+test("a read beyond a horizon moves no payment to the standby", async (t) => {
+  const first = await serve(t, problem(410, "beyond_horizon"), results(committed("1", 7)));
+  const standby = await serve(t, results(committed("1", 8)));
+  const gateway = first.connect({ url: [first.url, standby.url] });
+  await gateway.receiptsAt([1]);
+  assert.deepEqual(await gateway.pay(transfer("1")), committed("1", 7));
+});
+
+test("a long list passes a proxy that allows only GET", async (t) => {
+  const { requests, connect } = await serve(t, json({}, 403), json({}));
+  await connect().balances(Array(450).fill("0:100"));
+  assert.equal(requests[1]!.body, "");
+});

@@ -266,6 +266,14 @@ const jsonType = "application/json"
 // ListPaths take a list that may be longer than a proxy lets a URL be. So a POST may bring their query as a form.
 var ListPaths = []string{"/v1/balances", "/v1/receipts"}
 
+// refusesForms reports whether an error may be that of a gateway of e0575b3, or of a proxy that allows only GET.
+func refusesForms(err error) bool {
+	if problem, refused := errors.AsType[*Problem](err); refused {
+		return problem.Code == WrongMethod
+	}
+	return err != nil && !errors.As(err, new(*url.Error))
+}
+
 // longestQuery passes any usual proxy.
 const longestQuery = 2000
 
@@ -273,7 +281,7 @@ func (c *Caller) open(ctx context.Context, method, url, path, mediaType string, 
 	return waitOut(path, func(path string) (*http.Response, error) {
 		if call, query, _ := strings.Cut(path, "?"); method == http.MethodGet && len(query) > longestQuery && slices.Contains(ListPaths, call) {
 			response, err := c.ask(ctx, http.MethodPost, url, call, "application/x-www-form-urlencoded", []byte(query))
-			if problem, refused := errors.AsType[*Problem](err); !refused || problem.Code != WrongMethod { // as from a gateway of e0575b3
+			if !refusesForms(err) {
 				return response, err
 			}
 		}

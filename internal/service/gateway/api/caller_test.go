@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -241,6 +242,26 @@ func TestEventsGoOnAtAGatewayThatHasHungUpOnASlowConsumer(t *testing.T) {
 	defer gateway.Close()
 	caller := Caller{URL: gateway.URL}
 	if err := caller.Events(t.Context(), 0, func(e Event) bool { return e.Position != 2 }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReadBeyondAHorizonMovesNoLaterCall(t *testing.T) {
+	caller := Caller{URL: serve(t, BeyondHorizon), Standbys: []string{serve(t, "{}")}}
+	if err := caller.Get(t.Context(), "/", new(Health)); err != nil || caller.Gateway() != caller.URL {
+		t.Errorf("after %v, calls begin at the standby", err)
+	}
+}
+
+func TestALongListPassesAProxyThatAllowsOnlyGET(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		fmt.Fprint(w, "{}")
+	}))
+	defer proxy.Close()
+	if err := (&Caller{URL: proxy.URL}).Get(t.Context(), "/v1/balances?accounts=0:1"+strings.Repeat(",0:100", 450), new(Balances)); err != nil {
 		t.Error(err)
 	}
 }
