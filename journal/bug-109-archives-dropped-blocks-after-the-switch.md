@@ -1,12 +1,12 @@
 # 109: the switch to protocol 4 made archives drop whole blocks
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **How it showed.** It was known, and the guide to upgrading warned of it. An archive needs no setting under protocol 3. After the switch it dropped coded blocks after a day, as any other validator does.
 
 **Cause.** An archive is named only in the configurations of others.
 
-**Fix.** Under protocol 3, a validator that a voting peer asks for its holdings notes that in the file `archive`. It then acts as with `retention.whole`, unless it has `retention.keep` or archives of its own.
+**Fix.** Under protocol 3, a validator that a voting peer asks for its holdings, and then for samples, notes that in the file `archive`. It then acts as with `retention.whole`, unless it has `retention.keep` or archives of its own.
 
 **Tests.** `TestAnArchiveOfProtocol3DropsNothingUnlessItIsTold`.
 

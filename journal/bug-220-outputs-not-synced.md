@@ -1,6 +1,6 @@
 # 220: outputs were not synced
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Found by** a model that tested failing disks.
 
@@ -10,6 +10,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** Small files go through `durable.WriteFile`. An audit syncs each file and its folder as it closes it.
 
-**Test.** None in the tree: it takes a loss of power under a real file system.
+**Test.** `TestWhatACommandWroteIsSyncedWhenItSucceeds` follows each command's system calls.
 
 **Cost.** Two syncs for each file.

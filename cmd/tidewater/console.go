@@ -96,9 +96,13 @@ func (c *consoleCommand) Run(ctx context.Context, out *output) error {
 		Handler: handler, ReadTimeout: 30 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
 		ConnState: connlimit.New(maxConnections).Note,
 	}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case <-ctx.Done():
+	case err = <-failed:
+	case err = <-handler.Outdated():
 	}
-	return nil
+	return err
 }

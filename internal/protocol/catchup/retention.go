@@ -9,10 +9,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// samples is how many blocks an archive must produce to be believed. That catches one that has lost much
+// Samples is how many blocks an archive must produce to be believed. That catches one that has lost much
 // of what it claims. No question catches one that lies with care, since it can delete a block after any answer.
 // Against those, the defence is that more archives must answer than may be faulty: see Suffice.
-const samples = 2
+const Samples = 2
 
 // pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
 // and then for a few of those blocks, chosen at random. Nothing is believed from an earlier inquiry: the
@@ -161,7 +161,7 @@ func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m 
 	}
 	switch {
 	case q.through < p.below:
-	case q.shown < samples:
+	case q.shown < Samples:
 		q.sample = p.below + r.random.Uint64N(q.through-p.below+1)
 		q.request = r.ask(from, func(n uint64) wire.Message { return &wire.GetBlocks{Request: n, From: q.sample, Count: 1} })
 	default:
@@ -183,7 +183,7 @@ func (p *pruner) sawFetch(r *Replica, from ledger.ValidatorID, height uint64) {
 // conclude allows pruning up to the highest block that enough archives have shown. They must be enough for the fleet
 // that is to come too: whoever submitted its amendment could look only at what had been pruned by then.
 func (p *pruner) conclude(r *Replica) {
-	shown := slices.DeleteFunc(slices.Clone(p.inquiries), func(q *inquiry) bool { return q.shown < samples || q.through < p.below })
+	shown := slices.DeleteFunc(slices.Clone(p.inquiries), func(q *inquiry) bool { return q.shown < Samples || q.through < p.below })
 	slices.SortStableFunc(shown, func(a, b *inquiry) int { return cmp.Compare(b.through, a.through) })
 	var holders []ledger.ValidatorID
 	for _, q := range shown {

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func (f *fleet) allShares() map[*member]map[uint64]Share {
@@ -280,4 +282,13 @@ func TestABlockOfAnUnreadableVolumeIsNotGone(t *testing.T) {
 			t.Errorf("a block of volume %d gives %v", number, err)
 		}
 	}
+}
+
+func TestAThirdOfTheFleetCannotStopDroppingBySilence(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	for _, m := range f.members[1:][:ledger.Faults(len(f.members))] {
+		m.down = true
+	}
+	f.run(2 * settling)
+	expected.Require(t, f.members[0].Status().Dropped > 0, "it has %+v", f.members[0].Status())
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +40,7 @@ func CheckAddress(address string) error {
 
 // MakeDataDir makes sure that a path is a folder that this process can write. A full or failing disk is no error of configuration.
 func MakeDataDir(path string) error {
-	err := os.MkdirAll(path, 0o700)
+	err := durable.MkdirAll(path, 0o700)
 	if err == nil {
 		if err = unix.Access(path, unix.W_OK); err == nil {
 			return nil

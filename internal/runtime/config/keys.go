@@ -87,7 +87,7 @@ func (k *Key) Describe(operator uint16, region, address string) ledger.Validator
 
 // Write creates a durable key file that only its owner can read. It never replaces one.
 func (k *Key) Write(path string) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

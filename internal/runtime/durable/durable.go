@@ -43,6 +43,22 @@ func Rename(from, to string) error {
 	return SyncDir(filepath.Dir(to))
 }
 
+// MkdirAll makes a folder and its parents with names that last. Otherwise a loss of power could take the synced files in it.
+func MkdirAll(path string, mode os.FileMode) error {
+	var parents []string
+	for at := filepath.Clean(path); at != filepath.Dir(at); at = filepath.Dir(at) {
+		if _, err := os.Stat(at); err == nil {
+			break
+		}
+		parents = append(parents, filepath.Dir(at))
+	}
+	err := os.MkdirAll(path, mode)
+	for i := 0; err == nil && i < len(parents); i++ {
+		err = SyncDir(parents[i])
+	}
+	return err
+}
+
 // SyncDir makes the names in a folder last.
 func SyncDir(path string) error {
 	folder, err := os.Open(path)

@@ -32,6 +32,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -121,7 +122,7 @@ func (f *Folder) claim() error {
 			return err
 		}
 	}
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := durable.MkdirAll(f.dir, 0o700); err != nil {
 		return err
 	}
 	lock := flock.New(path)

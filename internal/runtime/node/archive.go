@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
@@ -22,19 +23,47 @@ func (n *node) mayBeArchive() bool {
 	return codes && n.setup.Founding.Protocol < ledger.Protocol4 && n.setup.Retention.Keep == 0 && len(n.setup.Retention.Archives) == 0
 }
 
-// noteReliance sees every message. A validator that restores a checkpoint asks the same question of anyone, but does not vote.
+// inquiryTime is ample for a validator that prunes to ask for its samples.
+const inquiryTime = time.Minute
+
+// inquiry is a peer's question for holdings, and how many samples it has asked for since.
+type inquiry struct {
+	at      time.Time
+	samples int
+}
+
+// noteReliance sees every message. A validator that restores a checkpoint asks for holdings too. But it has seldom just voted, and
+// it goes on to the checkpoint's pieces, where one that prunes asks for single older blocks.
 func (n *node) noteReliance(from wire.Peer, m wire.Message) {
-	if _, asks := m.(*wire.GetHoldings); !asks || from.Role != wire.Validator || !n.mayBeArchive() {
+	if from.Role != wire.Validator {
 		return
 	}
+	switch m := m.(type) {
+	case *wire.GetHoldings:
+		if n.mayBeArchive() && n.votesUnderProtocol3(ledger.ValidatorID(from.ID)) {
+			n.inquiries.Store(from, inquiry{at: time.Now()})
+		}
+	case *wire.GetManifest, *wire.GetChunk:
+		n.inquiries.Delete(from)
+	case *wire.GetBlocks:
+		found, _ := n.inquiries.Load(from)
+		q, asked := found.(inquiry)
+		if held := n.store.Checkpoints(); !asked || time.Since(q.at) > inquiryTime || m.Count != 1 || !catchup.Backfills(m) || len(held) == 0 || m.From >= held[0].First {
+			return
+		}
+		if q.samples++; q.samples >= catchup.Samples {
+			_ = n.store.MarkArchive() // a write that fails stops the node
+		}
+		n.inquiries.Store(from, q)
+	}
+}
+
+func (n *node) votesUnderProtocol3(id ledger.ValidatorID) bool {
 	h := n.feed.latest()
-	seat := proof.FleetOf(h.books.Roster).Seat(ledger.ValidatorID(from.ID))
-	voted := func(r recent) bool {
+	seat := proof.FleetOf(h.books.Roster).Seat(id)
+	return h.books.Roster.Protocol < ledger.Protocol4 && seat >= 0 && slices.ContainsFunc(h.recent, func(r recent) bool {
 		return r.block.Seal.Signers.Has(seat) || r.block.Endorsement != nil && r.block.Endorsement.Signers.Has(seat)
-	}
-	if h.books.Roster.Protocol < ledger.Protocol4 && seat >= 0 && slices.ContainsFunc(h.recent, voted) {
-		_ = n.store.MarkArchive() // a write that fails stops the node
-	}
+	})
 }
 
 func (n *node) retention() catchup.Retention {

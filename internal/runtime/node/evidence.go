@@ -31,7 +31,7 @@ func (e evidence) keep(found validator.Equivocation) error {
 	if err != nil || len(names) >= maxEvidence {
 		return err
 	}
-	if err := os.MkdirAll(e.dir, 0o755); err != nil {
+	if err := durable.MkdirAll(e.dir, 0o755); err != nil {
 		return err
 	}
 	s := &found.Statements[0]

@@ -95,6 +95,7 @@ type node struct {
 	followers followers
 	history   historyServer
 	coded     *coded
+	inquiries sync.Map // the latest inquiry of each peer
 	quotas    quotas
 	evidence  evidence
 	metrics   *metrics

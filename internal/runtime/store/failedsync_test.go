@@ -21,7 +21,7 @@ func volumeOf(number uint64) (*shares.Volume, shares.Share) {
 
 func putVolumes(store *Store) (err error) {
 	for number := range uint64(storyVolumes) {
-		err = errors.Join(err, store.PutVolume(volumeOf(number)))
+		err = errors.Join(err, store.PutVolume(volumeOf(number)), store.ProfileShelf().PutVolume(volumeOf(number)))
 	}
 	return errors.Join(err, store.SetSafe(storyVolumes))
 }
@@ -32,10 +32,12 @@ func (s *story) holdings(t *testing.T, store started) string {
 	holes, pages := s.checkTruth(t, store)
 	text := fmt.Sprintf("state %d, blocks %d with %d holes, %d pages missing, safe %d, live %s, shares",
 		store.state.Height(), store.Height(), holes, pages, store.Safe(), describe(store.live))
-	for number := range store.Volumes() {
-		v, want := volumeOf(number)
-		if share, err := store.Share(v); err == nil && bytes.Equal(share.Data, want.Data) {
-			text += fmt.Sprint(" ", number)
+	for _, shelf := range []shares.Shelf{store, store.ProfileShelf()} {
+		for number := range shelf.Volumes() {
+			v, want := volumeOf(number)
+			if share, err := shelf.Share(v); err == nil && errorOf(shelf.Volume(number)) == nil && bytes.Equal(share.Data, want.Data) {
+				text += fmt.Sprint(" ", number)
+			}
 		}
 	}
 	for _, span := range store.Checkpoints() {
@@ -62,7 +64,7 @@ func TestASampleOfFailedSyncs(t *testing.T) { toldAnew().failSyncs(t, 5) }
 // Each sync of each kind of file fails in turn, and the validator is started again. What it then holds must outlast a reboot.
 func (s *story) failSyncs(t *testing.T, every int64) {
 	t.Parallel()
-	for _, kind := range []string{"log", "pinned log", "checkpoints", "profiles", "volumes", dir} {
+	for _, kind := range []string{"log", "pinned log", "checkpoints", "profiles", "volumes", "coded-profiles", dir} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			folder, pinned := strings.CutPrefix(kind, "pinned ")

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -45,6 +46,12 @@ func (o *outage) heal() {
 	o.healed = true
 }
 
+func (o *outage) pending() bool {
+	o.Lock()
+	defer o.Unlock()
+	return o.first == nil
+}
+
 func isRead(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsRead }
 
 var spreads = map[string]func(first, later errorfs.Op) bool{
@@ -63,8 +70,8 @@ func owned(fs vfs.FS) Options {
 
 func TestASampleOfFailedCalls(t *testing.T) { toldAnew().failCalls(t, 61) }
 
-// A fault begins at each call of the file layer in turn, whatever its kind, during a start and the scrub that follows. Then it
-// passes. That start may stop, but the next must find all that was stored.
+// A fault begins at each call of the file layer in turn, whatever its kind, during a start, the scrub, a patrol of checkpoints and the repair
+// of a share. Then it passes. That start may stop, but the next must find all that was stored.
 func (s *story) failCalls(t *testing.T, every int) {
 	t.Parallel()
 	stored := s.prunedDisk(t) // so that no replay makes up for a loss
@@ -78,8 +85,16 @@ func (s *story) failCalls(t *testing.T, every int) {
 			for call, reached := 1, true; reached && !t.Failed(); call += every {
 				synctest.Test(t, func(t *testing.T) {
 					fs, fault := killed(stored), &outage{countdown: call, spread: spread}
-					err := s.runOn(owned(errorfs.Wrap(fs, errorfs.InjectorFunc(fault.inject))), func(*Store) error {
+					err := s.runOn(owned(errorfs.Wrap(fs, errorfs.InjectorFunc(fault.inject))), func(store *Store) error {
 						time.Sleep(scrubRetry / 2)
+						if fault.pending() {
+							time.Sleep(checkpointPause + scrubRetry)
+						}
+						for _, shelf := range []shares.Shelf{store, store.ProfileShelf()} {
+							v, share := volumeOf(1)
+							_, _ = shelf.Share(v)
+							_ = shelf.PutVolume(v, share) // a failure stops the store
+						}
 						fault.heal()
 						time.Sleep(2 * scrubRetry)
 						return nil

@@ -134,7 +134,7 @@ func (s *savedDraft) resume(folder string) (*checkpointDraft, error) {
 }
 
 func newCheckpointDraft(folder string) (*checkpointDraft, error) {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+	if err := durable.MkdirAll(folder, 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.CreateTemp(folder, "*"+draftSuffix)

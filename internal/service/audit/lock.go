@@ -30,7 +30,7 @@ func lockFiles(state string, files Files) (held locks, err error) {
 		}
 	}()
 	if state != "" {
-		if err := os.MkdirAll(state, 0o700); err != nil {
+		if err := durable.MkdirAll(state, 0o700); err != nil {
 			return held, err
 		}
 		if err := held.add(lockIn(state), state); err != nil {

@@ -153,6 +153,14 @@ func (c *Console) Run(ctx context.Context) {
 	}
 }
 
+// Outdated gives an error once the validators have shown that this program is too old to read the log. A console without a key reads none.
+func (c *Console) Outdated() <-chan error {
+	if c.reader == nil {
+		return nil
+	}
+	return c.reader.outdated
+}
+
 // ServeHTTP implements http.Handler. The policy keeps the page from loading anything from elsewhere.
 func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")

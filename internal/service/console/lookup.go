@@ -20,7 +20,7 @@ import (
 
 const (
 	lookupTimeout   = 10 * time.Second
-	maxReceiptBytes = 4 << 20
+	maxReceiptBytes = 4 << 20 // beside the amendments that the console knows
 )
 
 // refusal is a look-up's failure that is the asker's to mend.
@@ -65,7 +65,9 @@ func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout)
 		defer cancel()
-		r.Body = http.MaxBytesReader(w, r.Body, maxReceiptBytes)
+		if r.Method == http.MethodPost {
+			r.Body = http.MaxBytesReader(w, r.Body, c.receiptLimit())
+		}
 		var found any
 		if c.recheck(ctx); c.contradiction() == nil {
 			found, err = find(r.WithContext(ctx))
@@ -81,6 +83,13 @@ func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
 		errors.As(err, &why)
 		http.Error(w, why.Error(), why.code)
 	})
+}
+
+// receiptLimit leaves room for every amendment, however a receipt is indented.
+func (c *Console) receiptLimit() int64 {
+	roster, _ := c.present()
+	known, _ := json.MarshalIndent(c.reader.inquire(roster).roster.Amendments, "", "    ") // which cannot fail
+	return maxReceiptBytes + 2*int64(len(known))
 }
 
 func (c *Console) findPosition(r *http.Request) (any, error) {

@@ -37,6 +37,7 @@ type reader struct {
 	pool     *mesh.Pool
 	send     func(wire.Message, ...ledger.ValidatorID) // the pool's
 	link     inflow.Link                               // the pool
+	outdated chan error
 	requests atomic.Uint64
 	waiting  sync.Map // request number → chan answer
 	routes   sync.Map // has each routesCall, since Routes carry no number
@@ -54,8 +55,8 @@ type answer struct {
 }
 
 func newReader(trust proof.Trust, key *keys.Private) *reader {
-	r := &reader{founding: trust.Roster.After(0), trust: trust}
-	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: trust.Roster, Key: key, Receive: r.receive})
+	r := &reader{founding: trust.Roster.After(0), trust: trust, outdated: make(chan error, 1)}
+	r.pool = mesh.NewPool(mesh.PoolOptions{Roster: trust.Roster, Key: key, Receive: r.receive, Outdated: func(err error) { r.outdated <- err }})
 	r.send, r.link = r.pool.Send, r.pool
 	return r
 }

@@ -46,7 +46,7 @@ func (f Folder) Generate(m Member, descriptorFile, uri string) (Member, error) {
 	if err := m.checkForm(); err != nil {
 		return m, err
 	}
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := durable.MkdirAll(string(f), 0o700); err != nil {
 		return m, err
 	}
 	if target, err := filepath.EvalSymlinks(descriptorFile); err == nil { // or only the link would be replaced

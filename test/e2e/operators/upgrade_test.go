@@ -256,6 +256,8 @@ func (u *upgrader) checkReadersAcrossTheSwitch() {
 
 	u.Run("audit", "--raw", u.path("log.raw")).Must(u.t)
 	u.run("audit", "--file", u.path("log.raw")).Must(u.t)
+	u.refuses("an old console", "console", "--genesis", u.Dir.Genesis(), "--listen", "127.0.0.1:0", "--key-file", u.Dir.AuditorKey(),
+		"--token-file", u.Dir.ConsoleToken(), "--roster-file", u.path("console.roster"), u.Validators[0].StatusURL)
 	u.refuses("an old audit", "audit", "--dir", string(u.Dir))
 	u.refuses("an old audit of one validator", "audit", "--dir", string(u.Dir), "--validator", "0")
 	u.refuses("an old audit of a file", "audit", "--genesis", u.Dir.Genesis(), "--file", u.path("log.raw"))

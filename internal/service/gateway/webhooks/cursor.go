@@ -55,7 +55,7 @@ func (s *sender) load() error {
 // save does not hold up deliveries if it fails.
 func (s *sender) save() {
 	s.saved = time.Now()
-	err := os.MkdirAll(s.Dir, 0o700)
+	err := durable.MkdirAll(s.Dir, 0o700)
 	if err == nil {
 		s.origin.Folder = s.present().Folder // which may be new
 		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending), s.origin}, 0o600)
