@@ -10,5 +10,6 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 Each chunk is encoded when its turn comes, with the same bytes. The default limit stays above the live heap, also while a start loads.
 
 **Tests.** `TestACheckpointBeginsWithoutCopyingTheOpenHolds` and `TestTheDefaultMemoryLimitStaysAboveWhatIsLive` failed without the fix. `TestListedHoldsOutlastTheirEnd` guards the compaction.
+The case on real processes now waits 0.3 s, in 1.2 GiB, with a collection every 5 s.
 
 **Cost.** The pass still grows with the holds, and takes 8 bytes for each. A `memory_mib` below the live heap still makes the collector run all the time.
