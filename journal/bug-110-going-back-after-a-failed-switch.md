@@ -13,6 +13,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Cost.** One more pass over the entries of each block of protocol 3.
 
 **The console** went on when it was too old. One with a key now stops, as an audit does. `TestTheProtocolIsSwitchedUnderLoad` has that case.
+The first try failed it, since an idle console dials nobody. A status port that names an unknown protocol now makes it ask.
 
 **Still open: the gateway.** c7b185c's stops only if it cannot lock or list its folder, or is denied a file. It passes over a bad `roster.json`, and deletes parts that it cannot decode.
 Each of those stops e0575b3 too, which must still open a folder of protocol 4. So no mark can turn away only the one. What it deletes is read from the log again.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -12,13 +13,16 @@ import (
 const renewWait = 10 * time.Second
 
 // renewTrust looks up the last block whenever nobody else has for long, so that the trust does not expire in an idle console.
+// It also does so if a status port names an unknown protocol, since only validators can show that the program is too old.
 func (c *Console) renewTrust(ctx context.Context) {
 	keeper := anchors.Keeper{Path: c.config.RosterFile, Log: c.config.Logger}
 	for trust := c.reader.trusted(); pause(ctx, min(renewWait, trust.SaveEvery())); keeper.Keep(trust) {
 		if trust.Check(time.Now()) != nil {
 			c.reloadTrust(trust)
 		}
-		if time.Since(trust.AsOf) > trust.SaveEvery() {
+		var tooNew bool
+		c.with(func(p *picture) { tooNew = p.source.Protocol > ledger.LatestProtocol })
+		if tooNew || time.Since(trust.AsOf) > trust.SaveEvery() {
 			looking, cancel := context.WithTimeout(ctx, renewWait)
 			_, _, _ = c.lastBlock(looking) // a failure shows once the trust has expired
 			cancel()
