@@ -35,5 +35,7 @@ var Scripts = []Script{
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
 	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
+	{Bug: 416, Path: "iso/rejected-answer-settles.py"},
+	{Bug: 304, Path: "iso/revoked-token-still-pays.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }
