@@ -2,6 +2,7 @@
 import html, json, os, queue, re, shutil, signal, socket, subprocess, sys, tempfile, time, traceback, uuid
 
 sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.realpath(__file__)), ".."))
 import net
 from net import BINARY, background, cannot, document, now, texts, until, verdict
 
