@@ -501,3 +501,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [481: a validator called a block gone when it could not read it](bug-481-unreadable-blocks-were-called-gone.md)
 - [137: the documents contradicted one another](bug-137-documents-contradicted-one-another.md)
 - [419: `pay` still sent holds faster than their payee answered](bug-419-holds-went-unpaced.md)
+- [122: at half of a leader's uplink, a backlog does not drain (open)](bug-122-half-of-an-uplink.md)
+- [121, 123 and 124: what liars can do to leaders (partly open)](bug-124-what-liars-do-to-leaders.md)
+- [125: a committee that needs a thawed validator waits past the bound (open)](bug-125-a-thawed-validator-is-needed.md)
+- [139: a twelfth of the fleet can stop all dropping by silence (open)](bug-139-silence-stops-dropping.md)
+- [430: a gateway's old folder halted a log that the scheme had accepted](bug-430-late-gateway-halts-an-accepted-log.md)
+- [441: a new folder's name was not synced](bug-441-new-folders-were-not-synced.md)
+- [482: a wiped validator made its peers archives](bug-482-a-wipe-made-peers-archives.md)
+- [483: a restored key was not synced](bug-483-a-restored-key-was-not-synced.md)

@@ -47,6 +47,9 @@ func TestKnownIssues(t *testing.T) {
 			run.Dir = e2e.Root()
 			said, err := run.CombinedOutput()
 			text, code := strings.TrimSpace(string(said)), run.ProcessState.ExitCode()
+			if code == 1 && strings.HasPrefix(text, "Traceback") {
+				t.Fatalf("the script is broken: %s", text)
+			}
 			if code != 0 && code != 1 {
 				t.Skipf("it could not judge: %v: %s", err, text)
 			}
