@@ -162,7 +162,10 @@ func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring
 		}
 		if id < 3 {
 			node.DataDir = filepath.Join(sources, fmt.Sprint(id))
-			noError(t, linkDisk(r.original, node.DataDir))
+			own := t.TempDir() // the votes of a folder that names no owner are not trusted
+			noError(t, errors.Join(linkDisk(r.original, node.DataDir), store.Create(own, store.Options{Owner: &node.ID})))
+			mark, err := os.ReadFile(filepath.Join(own, "validator"))
+			noError(t, errors.Join(err, os.WriteFile(filepath.Join(node.DataDir, "validator"), mark, 0o600)))
 		}
 		noError(t, errors.Join(key.Write(node.Key), node.Write(path+".toml")))
 		r.Validators = append(r.Validators, devnet.Validator{
