@@ -102,12 +102,26 @@ func Renew(path string, t proof.Trust) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if _, err := held.With(keys.BLS, held.Anchor(), time.Now()); err != nil && held.Roster.Hash == t.Roster.Hash {
-		if err := Write(aheadOf(path), held); err != nil {
+		if moved, err := setAhead(path, held); err != nil {
 			return err
+		} else if moved {
+			joined.AsOf = t.AsOf
 		}
-		joined.AsOf = t.AsOf
 	}
 	return Write(path, joined)
+}
+
+// setAhead has an anchor wait, unless one of that roster with a later date does. Either date may be the true one.
+func setAhead(path string, held proof.Trust) (moved bool, err error) {
+	text, err := ReadText(aheadOf(path))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, err
+	}
+	waiting, err := proof.Trust{Roster: held.Roster.After(0)}.WithJSON(keys.BLS, text, endOfTime)
+	if err == nil && waiting.Roster.Hash == held.Roster.Hash && waiting.AsOf.After(held.AsOf) {
+		return false, nil
+	}
+	return true, Write(aheadOf(path), held)
 }
 
 // retryAfter is the pause after a file could not be written.

@@ -48,3 +48,19 @@ func TestAnAnchorNeverGoesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoStartsOnAClockBeforeGenesisLoseNoDate(t *testing.T) {
+	founding := proof.Trust{Roster: testnet.New(testnet.Shape{Committees: 1}).Roster}
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "roster.json")
+		for _, hours := range []time.Duration{48, 24, 24} {
+			if err := anchors.Renew(path, proof.Trust{Roster: founding.Roster, AsOf: time.Now().Add(hours * time.Hour)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(48 * time.Hour)
+		if got, err := anchors.Load(founding, slog.New(slog.DiscardHandler), path); err != nil || !got.AsOf.Equal(time.Now()) {
+			t.Errorf("at %v it is as of %v: %v", time.Now(), got.AsOf, err)
+		}
+	})
+}

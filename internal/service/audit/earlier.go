@@ -14,19 +14,26 @@ import (
 
 func earlierOf(export string) string { return resolve(export, maxLinks) + ".before-audit" }
 
-// keepEarlier copies a file that is about to be emptied, unless a run that failed has left a copy that is as long.
-func (o *output) keepEarlier() error {
+// secondCopy ends the name of a copy while an earlier run has left a longer one.
+const secondCopy = "-2"
+
+// keepEarlier copies a file that is about to be emptied, and notes where.
+func (o *output) keepEarlier(copies map[string]bool) error {
 	if o.pipe || o.keep > 0 || o.found == 0 {
 		return nil
 	}
 	path := o.file.Name()
-	kept, err := os.Stat(earlierOf(path))
-	if errors.Is(err, os.ErrNotExist) || err == nil && kept.Size() < o.found {
-		draft := earlierOf(path) + draftSuffix
-		defer os.Remove(draft)
-		if err = copyOver(draft, path); err == nil {
-			err = durable.Rename(draft, earlierOf(path))
+	target := earlierOf(path)
+	kept, err := os.Stat(target)
+	if err == nil && kept.Size() >= o.found {
+		target += secondCopy
+	}
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		defer os.Remove(target + draftSuffix)
+		if err = copyOver(target+draftSuffix, path); err == nil {
+			err = durable.Rename(target+draftSuffix, target)
 		}
+		copies[target] = err == nil
 	}
 	if err != nil {
 		return fmt.Errorf("%s cannot be kept until the audit has succeeded, so move it aside or empty it: %w", path, err)
@@ -49,26 +56,28 @@ func copyOver(to, from string) error {
 }
 
 // settleEarlier drops the copies after a success, unless a follower was ended before it had come as far. After a failure it puts
-// back those whose exports are shorter and will not be continued.
-func (o *Options) settleEarlier(succeeded bool) (failures error) {
+// back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
+func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures error) {
 	for _, path := range o.Files.growing() {
-		kept, err := os.Stat(earlierOf(path))
-		if path == "" || err != nil {
-			continue
+		for _, earlier := range []string{earlierOf(path), earlierOf(path) + secondCopy} {
+			kept, err := os.Stat(earlier)
+			if path == "" || err != nil {
+				continue
+			}
+			written, _ := os.Stat(path)
+			switch shorter := written == nil || written.Size() < kept.Size(); {
+			case !succeeded && shorter && o.State == "" && own[earlier]:
+				err = copyOver(path, earlier)
+			case !succeeded:
+				err = fmt.Errorf("the earlier export is kept in %s", earlier)
+			case o.Follow && shorter:
+				continue
+			}
+			if err == nil {
+				err = os.Remove(earlier)
+			}
+			failures = errors.Join(failures, err)
 		}
-		written, _ := os.Stat(path)
-		switch shorter := written == nil || written.Size() < kept.Size(); {
-		case !succeeded && shorter && o.State == "":
-			err = copyOver(path, earlierOf(path))
-		case !succeeded:
-			err = fmt.Errorf("the earlier export is kept in %s", earlierOf(path))
-		case o.Follow && shorter:
-			continue
-		}
-		if err == nil {
-			err = os.Remove(earlierOf(path))
-		}
-		failures = errors.Join(failures, err)
 	}
 	return failures
 }

@@ -43,3 +43,18 @@ func TestAnAuditThatFailsMidwayLosesNoEarlierExport(t *testing.T) {
 		t.Error("after a success the copy is left, or the exports differ")
 	}
 }
+
+func TestAnAuditThatFailsPutsBackNoOtherRunsCopy(t *testing.T) {
+	o := options(history(testnet.Shape{}, 10))
+	o.Files = filesIn(t.TempDir())
+	run(t, o)
+	want := read(t, o.Files.History)
+	stale := strings.Repeat("older", len(want))
+	if err := os.WriteFile(earlierOf(o.Files.History), []byte(stale), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	o.Sources = []Source{breaking{o.Sources[0]}}
+	if _, err := Run(t.Context(), o); err == nil || read(t, o.Files.History) != want || read(t, earlierOf(o.Files.History)) != stale {
+		t.Errorf("the export or the older copy has changed, after %v", err)
+	}
+}

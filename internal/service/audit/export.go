@@ -43,10 +43,11 @@ type exports struct {
 	history, entries, raw, seals *output
 	result, flows                *output
 	balances                     *whole
-	position                     uint64    // the last one recorded
-	atPosition                   extents   // after the block that holds it
-	sent                         sent      // by an earlier run
-	unbegun                      []*output // still as an earlier audit left them
+	position                     uint64          // the last one recorded
+	atPosition                   extents         // after the block that holds it
+	sent                         sent            // by an earlier run
+	unbegun                      []*output       // still as an earlier audit left them
+	copies                       map[string]bool // of those, that this run has made
 	scratch                      []byte
 }
 
@@ -89,8 +90,11 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 
 // begin cuts the files back. An audit that starts afresh waits with that until it has something to put in their place.
 func (e *exports) begin() (err error) {
+	if len(e.unbegun) > 0 {
+		e.copies = map[string]bool{}
+	}
 	for _, o := range e.unbegun {
-		if err := o.keepEarlier(); err != nil {
+		if err := o.keepEarlier(e.copies); err != nil {
 			return err
 		}
 	}
