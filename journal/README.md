@@ -321,7 +321,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H4b: an overload drains late on a core that others use too](bug-h4b-overload-on-a-shared-core.md): seals in later views count for the pace, and slow sources get the time that they need.
 - [H12a: an archive refills slowly](bug-h12a-an-archive-refills-slowly.md): old seals are named by the next header, or checked in batches.
 - [S6c: lowered quotas let more accounts be frozen than the bound](bug-s6c-frozen-beyond-the-bound.md): a freeze is now also held to the total.
-- [H4c: a large update on a gateway's narrow link (open)](bug-h4c-a-large-update-on-a-narrow-link.md): still open; each change of source puts another copy on the link.
+- [H4c: a large update on a gateway's narrow link](bug-h4c-a-large-update-on-a-narrow-link.md): superseded by the fix of bug 120.
 - [H7d: a finished period's statement was refused in a stall](bug-h7d-a-finished-period-in-a-stall.md): it is counted back from the last verified balance, however old.
 - [H4d: a gateway took on a backlog that a slow log needed minutes for](bug-h4d-a-backlog-of-minutes.md): while the backlog is late, less of it is allowed.
 - [H2w: a submission outlasted its wait behind stalled uploads](bug-h2w-a-wait-behind-stalled-uploads.md): the wait for a place ends with the request's own.
