@@ -509,3 +509,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [441: a new folder's name was not synced](bug-441-new-folders-were-not-synced.md)
 - [482: a wiped validator made its peers archives](bug-482-a-wipe-made-peers-archives.md)
 - [483: a restored key was not synced](bug-483-a-restored-key-was-not-synced.md)
+- [136: a processor's own faulty writer can have a key executed twice (open)](bug-136-a-faulty-writer-repeats-a-key.md)
+- [442: a failed audit put back a stale export](bug-442-a-stale-export-was-put-back.md)
+- [443: two starts on a slow clock lost an anchor's date](bug-443-two-slow-starts-lost-a-date.md)

@@ -41,3 +41,5 @@ Trusting a copy that reaches the trail would have kept that test, but the trail 
 `dev` adopts copied folders, since it has the trails with them: `TestDevGoesOnInACopyOfItsWholeFolder`.
 A model that tried the fix found one more cost. Operators who give up blocks that a gateway has seen must give `--trust-journal` to a whole quorum, intact laggards included.
 Holding only the seal's signers would spare that, but an old disk whose vote that seal lacks would then vote again. So the hold stays, and its message names the step.
+
+**Checked by a model that did not write it.** The argument holds for snapshots of whole machines, but not for backups by e0575b3. A file that `cp -a` made was born after its last change, and the original before. Doubting an unstamped folder for that is untried.

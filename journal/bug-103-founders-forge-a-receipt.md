@@ -16,3 +16,5 @@ bytes in both. It must accept in the second, so it accepts in the first.
 | `verify` asks the validators (not built) | It is then not offline, and needs a member's key. Gateways, audits and the console do ask |
 
 An anchor from after the growth refuses the receipt: `TestLiarsOfAGrownFleetCannotSealForTheFormerOne`. The script in `test/known` is expected to fail.
+
+**Checked by a model that did not write it.** The offline argument holds, but protocol 5 could refuse a fleet whose f reaches the quorum of any roster within the trust period. Growing from 4 to 960 would then take about four months. That is untried.

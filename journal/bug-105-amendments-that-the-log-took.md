@@ -14,3 +14,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **What the log cannot judge.** Who has pruned what, and how far a repair has come, are in no block. Two fleets with the same log may differ in both, so a rule of the log must refuse both or neither.
 Refusing both would forbid removing any lost validator that might be an archive. Logging each validator's holdings would be a new feature. So `amend submit` and gateways still make those checks.
+
+**Checked by a model that did not write it.** The argument holds only for today's form of an amendment. Protocol 5 could require validators' signed word that they are complete, or a flag for the risk inside the approved bytes. That is untried.

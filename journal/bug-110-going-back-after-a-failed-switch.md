@@ -17,3 +17,5 @@ The first try failed it, since an idle console dials nobody. A status port that 
 
 **Still open: the gateway.** c7b185c's stops only if it cannot lock or list its folder, or is denied a file. It passes over a bad `roster.json`, and deletes parts that it cannot decode.
 Each of those stops e0575b3 too, which must still open a folder of protocol 4. So no mark can turn away only the one. What it deletes is read from the log again.
+
+**Checked by a model that did not write it.** The argument holds under protocol 4, but not under 5, which e0575b3 cannot run either. With a plain file in place of `history`, the gateway of c7b185c exited and deleted nothing. Making that change at the switch is untried.

@@ -13,3 +13,5 @@ The rest is not mended. A gateway without the former key knows no more of the ol
 **Test.** `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`.
 
 **Cost.** Without the former key, a recall that names an unknown payment by only its `TxId` stays `PDNG`.
+
+**Checked by a model that did not write it.** The argument holds only if the data folder is lost too. A private index there of each transaction's plain hash, digest and position would outlast the key. That is untried.

@@ -14,3 +14,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 One part was mended with [214](bug-214-anchors-and-a-second-log.md). A client whose anchor had an amendment gave that anchor up for a log without it, if the amendment had retired too few keys to matter. It now stops.
 
 **Tests,** each with a part that is expected to fail: `TestAWriterThatHearsOnlyTheThiefIsNotDeceived`, `TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk` and `TestAFewRetiredKeysCannotFinishAnAbandonedSeal`.
+
+**Checked by a model that did not write it.** The argument holds.

@@ -12,3 +12,5 @@ So the only change that a later release can make is to log memos in the clear un
 Nothing is paid twice, and a look-up of the key gives the first result. A sender that may go back can set `raw_memo`.
 
 **Test.** `test/known/scripts/leads/memo-retry-conflicts-after-going-back.py`, which is expected to fail.
+
+**Checked by a model that did not write it.** The argument holds for memos that are already logged. Under protocol 3 a gateway could refuse new transfers with encrypted memos, at the cost of having none until the switch. That is untried.

@@ -13,3 +13,5 @@ The guide promises that `AC01` spends no identifier, and programs rely on that. 
 The bug ends when a processor's last gateway is upgraded.
 
 **Test.** `test/known/scripts/promises/known-414-older-gateway-pays-a-rejected-payment.py`, which is expected to fail.
+
+**Checked by a model that did not write it.** The argument holds for a payment with no deadline. One with a deadline could stay `PDNG` until a later header is sealed. That is untried. Protocol 5 shuts e0575b3 out.
