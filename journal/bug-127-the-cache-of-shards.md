@@ -11,3 +11,6 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 **Tests.** `TestALibraryKeepsFewBytesAndNoneForLong`.
 
 **Cost.** A reader that pauses for that long has its shards gathered again.
+
+**Left.** A soak of 20 minutes after this fix still fails, though on no validator and not on the audit. The live heap of the gateway without a horizon went from 23.2 to 28.6 MiB, mostly in one step. No profile was taken, so the cause is not known.
+The test also counted two gateways' open files as growth, from 47 to 59. Those go up and down between 42 and 65, and ended below 50.

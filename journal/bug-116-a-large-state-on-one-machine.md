@@ -1,0 +1,11 @@
+# 116: the repair of a large state, on one machine (open)
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**How it showed.** In [the run of 40 GB](forty-gigabytes.md), none of 30 wiped validators was complete after ten minutes. Bugs 117, 261, 262 and 266 may have been among its causes, and are fixed.
+
+**What was run.** Sixteen real validators shared four cores, with six million accounts and 1.5 GB of coded profiles, which took 13 GB of disk. One of each committee was wiped, at 10,000 transfers a second.
+All four voted within 6 s, and were complete within 53 s. The 10 s after the wipe had 9,897 a second, the longest wait was 0.8 s, and no answer was missing or wrong. A run with four million accounts took 6 and 36 s.
+
+**What that leaves unshown.** The state was a twenty-fifth as large, and the load a twentieth. There were no liars, no distances and no machines of half a core.
+The balances had 48 MB, and not 1.2 GB, so a checkpoint's scan and the replay after it were short. Nothing here shows that the large run would now meet its targets.
