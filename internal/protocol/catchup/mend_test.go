@@ -56,9 +56,10 @@ func TestCheckpointsThatRotAreMended(t *testing.T) {
 		manifest := func(i int) string {
 			return fmt.Sprintf("checkpoints/%020d-%020d.manifest", held[i].First, held[i].Last)
 		}
-		for _, span := range held {
-			own.spoil(t, fmt.Sprintf("checkpoints/%020d.chunks", span.First), 0, "junk")
-		}
+		emptied, err := own.files.Create(fmt.Sprintf("/data/checkpoints/%020d.chunks", held[0].First), vfs.WriteCategoryUnspecified)
+		must(t, err)
+		must(t, emptied.Close())
+		own.spoil(t, fmt.Sprintf("checkpoints/%020d.chunks", held[1].First), 0, "junk")
 		time.Sleep(3 * time.Minute)
 		w.pass(time.Minute)
 		for _, span := range held {
@@ -67,7 +68,7 @@ func TestCheckpointsThatRotAreMended(t *testing.T) {
 			}
 		}
 
-		_, err := own.Manifest(held[1].Last) // so that only this one is in memory
+		_, err = own.Manifest(held[1].Last) // so that only this one is in memory
 		must(t, errors.Join(err, own.files.Remove("/data/"+manifest(1))))
 		own.spoil(t, manifest(0), 20, "junk")
 		time.Sleep(3 * time.Minute)

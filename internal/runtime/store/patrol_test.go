@@ -5,6 +5,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
@@ -23,6 +26,25 @@ func TestRotLongAfterTheStartIsFoundWithoutAReader(t *testing.T) {
 		}
 		if !store.Checked(time.Now().Add(time.Second), func(wire.PageID) bool { return true }) {
 			t.Error("it waits for a page that is spare, which nobody fetches")
+		}
+	})
+}
+
+func TestFetchedPagesAreVouchedForOnlyOnceTheyOutlastACrash(t *testing.T) {
+	s, page := told(), &wire.Page{ID: wire.PageID{Book: 2}, Profiles: [][]byte{[]byte("imported")}}
+	synctest.Test(t, func(t *testing.T) {
+		fs := created(t)
+		store := s.start(t, fs)
+		defer store.Close()
+		time.Sleep(time.Second)
+		must(t, store.Keep(catchup.Keep{Pages: []*wire.Page{page}}))
+		for i := 0; i < 10 && !store.Checked(time.Now(), nil); i++ {
+			time.Sleep(time.Second)
+		}
+		after := s.start(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		defer after.Close()
+		if checked := store.Checked(time.Now(), nil); !checked || after.PageHash(page.ID) != page.Hash() {
+			t.Errorf("it vouches for its pages: %v; after a crash one has the hash %v", checked, after.PageHash(page.ID))
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -53,6 +54,8 @@ type profiles struct {
 	log *slog.Logger
 	// names has the files of books, and their spares.
 	names sync.Map
+	// unsettled counts the fetched pages that a crash would forget.
+	unsettled atomic.Int64
 
 	// For the background writer.
 	unmeasured []string // files of which no index tells, and whose lengths are unknown
@@ -60,6 +63,7 @@ type profiles struct {
 	dirty      map[uint16]bool
 	unsynced   int
 	unindexed  int
+	fetched    int64 // pages, since the last index
 	buffer     []byte
 
 	cells sync.RWMutex // held to keep the files in step with pages and books
@@ -298,7 +302,7 @@ func (p *profiles) write(id wire.PageID, cell uint16, data []byte) error {
 
 // putPage stores a fetched page. Accounts may have been opened in it since it was asked for.
 func (p *profiles) putPage(page *wire.Page) error {
-	p.buffer = p.buffer[:0]
+	p.buffer, p.fetched = p.buffer[:0], p.fetched+1
 	for _, profile := range page.Profiles {
 		p.buffer = appendCell(p.buffer, profile)
 	}
@@ -406,6 +410,15 @@ func (p *profiles) sync() error {
 
 // settle makes the cells durable, and then the index that describes them.
 func (p *profiles) settle() error {
+	if err := p.saveIndex(); err != nil {
+		return err
+	}
+	p.unsettled.Add(-p.fetched)
+	p.fetched = 0
+	return nil
+}
+
+func (p *profiles) saveIndex() error {
 	if p.unindexed == 0 {
 		return nil
 	}

@@ -53,7 +53,7 @@ func (s *Store) Unchecked() (blocks uint64, pages int) {
 }
 
 // Checked reports whether all has been read back since Load, no block has been found damaged since a given time, and
-// every damaged page has been replaced, unless it is spare. Whether a block that is gone is still wanted is for the replica to say.
+// every damaged page has been replaced durably, unless it is spare. Whether a block that is gone is still wanted is for the replica to say.
 func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
 	s.scrub.mu.Lock()
 	done := s.scrub.begun && s.scrub.blocks.First > s.scrub.blocks.Last && s.scrub.pages == 0
@@ -61,7 +61,7 @@ func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
 	s.blocks.mu.Lock() // only now, since the scrub records damage before progress
 	quiet := s.blocks.damaged.Before(since)
 	s.blocks.mu.Unlock()
-	return done && quiet && s.profiles.mended(spare)
+	return done && quiet && s.profiles.unsettled.Load() == 0 && s.profiles.mended(spare)
 }
 
 // Sound returns the height up to which every block is held, and has been written or read back by this process.
@@ -96,6 +96,9 @@ func (s *Store) startScrub(own lineage, loading time.Duration) {
 			err := errors.Join(blockErr, pageErr, s.scrubHoles(), s.stopIfUnknown(s.blocks.rescan()), s.resumPages())
 			if err != nil && s.Err() == nil {
 				s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
+			}
+			if s.profiles.unsettled.Load() > 0 {
+				_ = s.Flush() // Failed reports it
 			}
 			s.pause(scrubRetry) // even if all has been read, since a read can fail at any time
 		}
