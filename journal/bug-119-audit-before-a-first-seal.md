@@ -12,4 +12,6 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Test.** `TestAnAuditReadsALogThatStallsAtItsAnchorsHandover` fails without the fix. It also offers forged blocks below the true handover.
 
+**The same in `checkpoint`.** A model that tested this fix found that the command passed on only the anchor's roster. `TestACheckpointIsFetchedInAStallAtTheAnchorsHandover` fails without its header.
+
 **Cost.** None.

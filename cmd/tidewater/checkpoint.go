@@ -52,7 +52,7 @@ func (c *checkpointCommand) Run(ctx context.Context, out *output) error {
 	network := audit.Dial(genesis, key.Private(), c.Address)
 	defer network.Close()
 	network.Patience = c.Patience
-	saved, err := network.SaveCheckpoint(ctx, trust.Roster, c.Folder)
+	saved, err := network.SaveCheckpoint(ctx, trust, c.Folder)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -26,9 +25,9 @@ type SavedCheckpoint struct {
 }
 
 // SaveCheckpoint fetches the latest sealed checkpoint into a folder. Validators keep only their last two.
-func (n *Network) SaveCheckpoint(ctx context.Context, trusted *ledger.Roster, folder string) (*SavedCheckpoint, error) {
-	n.forgetClaims(proof.Trust{Roster: trusted})
-	n.learn(trusted)
+func (n *Network) SaveCheckpoint(ctx context.Context, trust proof.Trust, folder string) (*SavedCheckpoint, error) {
+	n.forgetClaims(trust)
+	n.learn(trust.Roster)
 	if err := n.surveyPatiently(ctx, false); err != nil {
 		return nil, err
 	}
