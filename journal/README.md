@@ -512,3 +512,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [136: a processor's own faulty writer can have a key executed twice (open)](bug-136-a-faulty-writer-repeats-a-key.md)
 - [442: a failed audit put back a stale export](bug-442-a-stale-export-was-put-back.md)
 - [443: two starts on a slow clock lost an anchor's date](bug-443-two-slow-starts-lost-a-date.md)
+- [116: the repair of a large state, on one machine (open)](bug-116-a-large-state-on-one-machine.md)
+- [129: three stalls are unexplained (open)](bug-129-three-unexplained-stalls.md)
+- [444: a validator said `complete` before its fetched pages were indexed](bug-444-complete-before-its-pages-were-indexed.md)
