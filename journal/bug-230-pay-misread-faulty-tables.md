@@ -16,3 +16,5 @@ Two cells may be one number if no quote parts them, they read as people write an
 **Tests.** `TestATableThatMayBeMisreadIsRefused`, and `TestANumberWithACommaIsRefusedThoughEveryRowIsFull`, which was seen to fail with the first fix. One case of the former required that 1,200 among full rows pay 1. The latter requires its refusal.
 
 **Cost.** A whole file that ends in a number needs a line break there. A file with commas whose references are short numbers, as in `950,101`, `1250,17` or `950,12 Quay Street`, needs quotes, semicolons or its amounts last. The error says so.
+
+**Tried again.** Refusing any words after two digits also refused references such as `13th month salary`. Several words now count as part of an amount only if one is a currency's sign or a common currency's name.

@@ -21,3 +21,5 @@ And copies that lay in the sockets of a paused gateway counted as new. For 2 s a
 **Cost.** An entry and a seal for each such rejection, and one more look into the index for each message. A corrected message gets `PDNG` once at a gateway that has yet to see the rejection. A gateway of e0575b3 ignores fences.
 
 The first test was seen to fail without the fix.
+
+**Tried again.** A gateway that was paused for 0.25 s still paid 22 of 50 rejected payments. Only a gap of over a second is noticed, and a fence is logged sooner. That is open. Counting every request as sent a second earlier, unless this gateway made the fence, is untried.

@@ -17,3 +17,6 @@ That held up the outbox's other rows. Its relay asks the others by itself, so it
 
 **What failed.** At first a standby's `pending` replaced the first gateway's results, and one doubted row stopped a whole file. Results are now merged, and `pay` asks about forgotten rows last.
 `TestAStandbyTakesBackNoResult` and `TestAForgottenRowWaitsForTheStandbyAndHoldsUpNoOther` were seen to fail before that.
+
+**Tried again.** A silent standby's error hid the first gateway's `undated_key`, which is now told too. Two finds are open. After a failover, one old key is kept `pending` and holds the window of `pay`, so most rows stay unsent.
+And TypeScript asks only the second gateway about a forgotten key, so a silent one hides a healthy third.

@@ -22,13 +22,16 @@ type doubts struct {
 	split  error  // what is wrong if they do
 }
 
+// currency tells the end of 12,50 Swedish kronor from that of 950,40 hours overtime.
+const currency = `(\p{Sc}|(?i:eur(os?)?|usd|gbp|chf|[sn][eo]k|dkk|pln|kron(a|e|er|or)|dollars?|pounds?|francs?|pesos?|z[lł]oty|rupees?)\b)`
+
 var (
 	account = regexp.MustCompile(`(?i)^(\d+:\d+|XT\d{17,})$`)
 	uuid    = regexp.MustCompile(`(?i)^[0-9a-f]{8}-`)
 	// fixedLength is a UUID or an IBAN, of which a part is never valid.
 	fixedLength = regexp.MustCompile(uuid.String() + `|^XT`)
 	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
-	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+)|\d+,\d\d\D*[^[:xdigit:]]\D*)$`)
+	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
 	// oddNumber, such as 250000,101, is far more often two cells.
 	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
 )

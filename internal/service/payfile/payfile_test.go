@@ -90,6 +90,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	for _, amount := range []string{
 		"1,200", "1, 200", "1,200 kr", "1,200kr.", "1,200\u00a0zł", "1,200 Swedish kronor", "1,200.50 US$", "1,200.-", "1,200/-", "1,200円",
 		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000", "12,50 € brutto", "12,50euros",
+		"12,50 Swedish kronor", "12,- € brutto", "12,5euros",
 	} {
 		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
@@ -101,7 +102,8 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	}
 	for text, amount := range map[string]int64{
 		five + `"1",200`: 1, five + `1,"200"`: 1, five + "1,2001": 1, five + "250000,101": 250000, five + "950,01/2027": 950,
-		five + "950,2 Quay Street": 950, "from,to,key,amount,reference\n0:100,1:2,7,\"100\",1": 100, five + "950,12abcdef": 950,
+		five + "950,12 Quay Street": 950, five + "950,13th month salary": 950, five + "950,40 hours overtime": 950, five + "950,10% bonus": 950,
+		"from,to,key,amount,reference\n0:100,1:2,7,\"100\",1": 100, five + "950,12abcdef": 950,
 		"key;from;to;amount;reference\n1;0:1;1:2;1;200":     1,
 		"key,from,to,reference,amount\n1,0:1,1:2,1,200":     200,
 		"key,amount,from,to,reference\n1,200,0:1,1:2,5":     200,

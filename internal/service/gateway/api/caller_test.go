@@ -185,6 +185,13 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 	}
 }
 
+func TestASilentStandbyHidesNoRefusal(t *testing.T) {
+	caller := Caller{URL: serve(t, UndatedKey), Standbys: []string{serve(t)}}
+	if err := caller.Submit(t.Context(), "/", nil, new(Results), false); err == nil || !strings.Contains(err.Error(), string(UndatedKey)) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAStandbyTakesBackNoResult(t *testing.T) {
 	const both = `{"results": [{"key": "1", "status": %q}, {"key": "2", "status": %q}]}`
 	caller := Caller{URL: serve(t, fmt.Sprintf(both, Forgotten, Committed)), Standbys: []string{serve(t, fmt.Sprintf(both, Pending, Pending))}}

@@ -66,6 +66,9 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 			doubt = err
 		}
 	}
+	if horizon != nil && isGatewaysFault(err) && !isHorizons(err) {
+		err = fmt.Errorf("%w; another gateway said: %s", err, horizon.Error())
+	}
 	if err == nil || doubt == nil || errors.Is(err, doubt) {
 		return err
 	}
