@@ -5,8 +5,10 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **How they show.** All in the simulator: see [a leader that orders only overdue bundles](bug-l7-only-overdue-bundles.md) for 121, and [the seeds](seeds-that-passed-by-luck.md) for the others.
 
 **Fixed, of 124.** If the drafts of second tries were lost, a committee that withheld its commits cost two leaders their places at each height, and was never benched.
-A successor left out every batch only if it had seen a second try fail. It now does so whenever a leader has failed at that height. `TestACommitteeThatSwallowsSecondDraftsIsBenched` fails without that.
+A successor left out every batch only if it had seen a second try fail. It now also does so if a leader has failed at that height, and the committee can be benched. `TestACommitteeThatSwallowsSecondDraftsIsBenched` fails without that.
 It restores the earlier workload of `TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches`.
+
+Doing so after any failure held up the other lanes when no bench could end it, which `TestALaneThatWithholdsItsCommitsStopsNoOther` caught.
 
 **Cost.** If a leader dies and its successor needs a second try, that height's bundles are all sent again.
 

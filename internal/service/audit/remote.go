@@ -208,7 +208,9 @@ func (r *remote) insist(ctx context.Context, height uint64) error {
 			r.slow[r.current], silent = min(r.slow[r.current]+1, 3), append(silent, r.current)
 		}
 		if r.hurried && !behind {
-			r.left[r.current], trials = true, trials+1
+			if r.left[r.current] = true; errors.Is(err, errNoAnswer) { // one that has refused needed no more time
+				trials++
+			}
 			r.turnTo(r.server)
 		} else if !behind || exists || time.Since(arrived) > lagWait {
 			r.moveOn()
