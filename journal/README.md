@@ -515,3 +515,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [116: the repair of a large state, on one machine (open)](bug-116-a-large-state-on-one-machine.md)
 - [129: three stalls are unexplained (open)](bug-129-three-unexplained-stalls.md)
 - [444: a validator said `complete` before its fetched pages were indexed](bug-444-complete-before-its-pages-were-indexed.md)
+- [What the fixes since e0575b3 cost a healthy fleet](what-the-fixes-cost-a-healthy-fleet.md)

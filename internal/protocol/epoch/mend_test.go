@@ -119,7 +119,9 @@ func TestALeaderThatHidesVotesCapturesNoCommittee(t *testing.T) {
 	f.absent = func(id ledger.ValidatorID) bool {
 		return !lies(id) && slices.ContainsFunc(f.Plan.Committees[:3], func(c proof.Committee) bool { return slices.Contains(c.Members, id) })
 	}
-	f.closed = func(c int) proof.SlotState { return map[bool]proof.SlotState{true: proof.Fenced, false: proof.Ordered}[c < 3] }
+	f.closed = func(c int) proof.SlotState {
+		return map[bool]proof.SlotState{true: proof.Fenced, false: proof.Ordered}[c < 3]
+	}
 	for range 20 {
 		before := f.Plan
 		f.turn(f.roster)
