@@ -516,3 +516,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [129: three stalls are unexplained (open)](bug-129-three-unexplained-stalls.md)
 - [444: a validator said `complete` before its fetched pages were indexed](bug-444-complete-before-its-pages-were-indexed.md)
 - [What the fixes since e0575b3 cost a healthy fleet](what-the-fixes-cost-a-healthy-fleet.md)
+- [126: a draw just after many deaths stalled a committee (partly open)](bug-126-a-draw-after-many-deaths.md)
+- [121: a leader that takes no bookings stays (open)](bug-121-a-leader-that-takes-no-bookings.md)
+- [123: a leader of the seal can leave out three committees (open)](bug-123-three-committees-left-out.md)
+- [133: protocol 3 shows others' data (open)](bug-133-others-data-can-be-read.md)
+- [134: an idle network fills its disk (open)](bug-134-an-idle-network-grows.md)
