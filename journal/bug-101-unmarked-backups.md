@@ -21,7 +21,7 @@ a copied stamp, or a trail that is ahead, withdraws the `Floor` in its first wri
 | Votes that wait for the trail's fsync | Two syncs in turn for each vote, and a second disk that can stop the validator |
 | **A stamp, and a trail that follows each vote and is synced every 5 s** | Only this was built |
 
-**Whole machines.** If every disk is set back, or a backup by e0575b3 goes to a new machine, only others can tell. So in a stall each client shows every validator its last seal,
+**Whole machines.** If every disk is set back, only others can tell. So in a stall each client shows every validator its last seal,
 in a `Status`, which e0575b3 ignores. Those who sealed height S had synced block S-1, so a validator does not resume below that, and no blackout is held up: `rejoin/shown.go`.
 One that is shown the seal after it has resumed stops at the first block that contradicts it, and keeps the proof.
 A seal counts only under the validator's own roster or a later one. It does not count against `--trust-journal`, a sealed nonce, or a disk that is of another log already:
@@ -42,4 +42,21 @@ Trusting a copy that reaches the trail would have kept that test, but the trail 
 A model that tried the fix found one more cost. Operators who give up blocks that a gateway has seen must give `--trust-journal` to a whole quorum, intact laggards included.
 Holding only the seal's signers would spare that, but an old disk whose vote that seal lacks would then vote again. So the hold stays, and its message names the step.
 
-**Checked by a model that did not write it.** The argument holds for snapshots of whole machines, but not for backups by e0575b3. A file that `cp -a` made was born after its last change, and the original before. Doubting an unstamped folder for that is untried.
+**Backups by e0575b3.** A model that checked the argument found that it holds for snapshots of whole machines, but not for those backups, which have no stamp.
+A copy never keeps a file's time of birth. So such a folder is doubted if its files are younger than what they hold: `internal/runtime/stamp/births.go`.
+
+| Sign | Verdict |
+|---|---|
+| **The newest segment was born after its last change** | Shows `cp -a`, `rsync -a` and `tar`, also over an existing folder |
+| **`log/` was born after the last block** | Shows copies that keep no times |
+| **The newest segment was born after the blocks that it voted on** | Shows single files that were copied in |
+| `lock` was born after its last change | It would accuse a folder that moved to a new disk a year ago |
+| A segment was born after its last block | It would accuse a validator that restarted in a stall, and fetched that block |
+
+A start that finds no sign stamps the folder at once, since a new validator may take older blocks before its first vote.
+`TestAFolderWithoutAStampIsJudgedByItsBirth` and the third case of `TestOldCopiesDoNotStartTheLogAgain` fail without this.
+On four real validators of e0575b3 that were killed and upgraded together, all resumed on their own folders: also after `chgrp -R`, a restart in the stall, and an earlier move.
+None resumed on copies by `cp -a`, `cp -r` or `tar`, or on copied segments.
+The cost is that a fleet which is stopped, copied to new disks and upgraded in one step needs `--trust-journal`.
+
+**What remains** is what cannot be told apart. An unstamped copy belongs there if its file system has no times of birth, or if it is from before the folder's first block, and so equals what `node create` makes.

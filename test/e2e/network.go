@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -248,9 +249,11 @@ func (n *Network) explain() {
 func (n *Network) EraseTrails() {
 	n.t.Helper()
 	for _, v := range n.Validators {
-		stamps, _ := filepath.Glob(filepath.Join(v.DataDir, "stamp-*")) // the patterns are valid
-		trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*"))
-		for _, file := range append(stamps, trails...) {
+		if err := stamp.Adopt(v.DataDir, v.ID); err != nil {
+			n.t.Fatal(err)
+		}
+		trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*")) // the pattern is valid
+		for _, file := range trails {
 			if err := os.Remove(file); err != nil {
 				n.t.Fatal(err)
 			}

@@ -17,15 +17,26 @@ func copyOf(t *testing.T, folder string) string {
 	return copied
 }
 
-// Nobody runs mark-restored. Each case leaves the validators only one of their two ways to tell.
+func removeTrail(n *Network, v devnet.Validator) error {
+	trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*"))
+	return os.Remove(trails[0])
+}
+
+// Nobody runs mark-restored. Each case leaves the validators only one of their ways to tell.
 func TestOldCopiesDoNotStartTheLogAgain(t *testing.T) {
 	t.Parallel()
 	for reason, hideTheOther := range map[string]func(*Network, devnet.Validator) error{
-		"it is a copy": func(n *Network, v devnet.Validator) error {
-			trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*"))
-			return os.Remove(trails[0])
+		"it is a copy":         removeTrail,
+		"records a later vote": func(_ *Network, v devnet.Validator) error { return stamp.Adopt(v.DataDir, v.ID) },
+		"its files are younger": func(n *Network, v devnet.Validator) error {
+			stamps, _ := filepath.Glob(filepath.Join(v.DataDir, "stamp-*"))
+			for _, stamp := range stamps {
+				if err := os.Remove(stamp); err != nil {
+					return err
+				}
+			}
+			return removeTrail(n, v)
 		},
-		"records a later vote": func(_ *Network, v devnet.Validator) error { return stamp.Adopt(v.DataDir) },
 	} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()

@@ -104,7 +104,7 @@ func (l *Local) start(ctx context.Context, options Options) error {
 	}
 	for i := range l.Validators {
 		// A copy of the whole network has its trails with it, and those still tell an old data folder.
-		if err := stamp.Adopt(l.Validators[i].DataDir); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := stamp.Adopt(l.Validators[i].DataDir, l.Validators[i].ID); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		if err := errors.Join(ctx.Err(), l.spawn(&l.Validators[i].Process)); err != nil {

@@ -209,6 +209,9 @@ func (n *node) start(loaded func() error) (Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.stamps.Loaded(); err != nil {
+		return nil, fmt.Errorf("stamping %s: %w", n.setup.DataDir, err)
+	}
 	if n.options.OwnsProcess {
 		setThreads(n.setup.Threads) // only now, since loading has no wake-ups to spare and much to wait for
 		n.touchHeap(state.AllBalances())

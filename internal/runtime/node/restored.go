@@ -53,11 +53,11 @@ func (n *node) judgeFolder() (err error) {
 	if n.stamps, err = stamp.Open(n.setup.DataDir, trail, n.setup.ID); err != nil || n.store.Live().Floor == nil {
 		return err
 	}
-	segment, offset, err := n.store.End()
+	journal, err := n.foundJournal()
 	if err != nil {
 		return err
 	}
-	doubt, err := n.stamps.Doubt(stamp.Reach{Segment: segment, Offset: offset}, n.lastUsed())
+	doubt, err := n.stamps.Doubt(journal)
 	if doubt != "" {
 		n.log.Warn("data_dir may lack votes, so this validator will vote once others have sealed without it", "reason", doubt)
 		n.store.Distrust()
@@ -66,13 +66,18 @@ func (n *node) judgeFolder() (err error) {
 	return err
 }
 
-// lastUsed returns a time by this machine's clock at which the folder was still taking blocks, or zero.
-func (n *node) lastUsed() time.Time {
-	last, err := n.store.Block(n.store.Height())
-	if err != nil {
-		return time.Time{}
+func (n *node) foundJournal() (stamp.Journal, error) {
+	newest, err := n.store.Newest()
+	j := stamp.Journal{
+		End: stamp.Reach{Segment: newest.Number, Offset: newest.Size}, Labelled: newest.Labelled, Voted: newest.Voted, Skew: n.setup.Timing.Skew,
 	}
-	return time.Unix(0, last.Header.Time).Add(-n.setup.Timing.Skew)
+	if n.store.Height() > 0 {
+		j.Newest = newest.Path
+	}
+	if last, err := n.store.Block(n.store.Height()); err == nil {
+		j.Sealed = time.Unix(0, last.Header.Time)
+	}
+	return j, err
 }
 
 // findSurvivors lets a validator that is behind take blocks from peers under the keys that a client's last seal shows them to have now.

@@ -24,6 +24,7 @@ type Keeper struct {
 	found   []stamp
 	last    step // as the start found the trail
 	run     uint64
+	cleared bool // by Doubt
 	stamped bool
 	latest  atomic.Pointer[step]
 	moved   chan struct{}
@@ -50,9 +51,16 @@ func (k *Keeper) stampedRun() (run uint64) {
 	return run
 }
 
-// Doubt says why the folder may lack votes, or returns "". Its write-ahead log ends at the given place, and it was
-// still in use at the given time, which is zero if none is known.
-func (k *Keeper) Doubt(end Reach, used time.Time) (string, error) {
+// Doubt says why the folder may lack votes, or returns "".
+func (k *Keeper) Doubt(j Journal) (doubt string, err error) {
+	if doubt, err = k.copied(j); doubt == "" && err == nil {
+		doubt, err = k.behind(j)
+	}
+	k.cleared = doubt == "" && err == nil
+	return doubt, err
+}
+
+func (k *Keeper) copied(j Journal) (string, error) {
 	for _, s := range k.found {
 		switch actual, err := identityOf(filepath.Join(k.folder, s.name())); {
 		case err != nil:
@@ -63,6 +71,14 @@ func (k *Keeper) Doubt(end Reach, used time.Time) (string, error) {
 			return "it is a copy", nil
 		}
 	}
+	if late, err := k.bornLate(j); !late {
+		return "", err
+	}
+	return "it is a copy, since its files are younger than what they hold", nil
+}
+
+func (k *Keeper) behind(j Journal) (string, error) {
+	end, used := j.End, j.Sealed.Add(-j.Skew)
 	if k.stampedRun() < k.last.run { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
 		if trail, err := os.Stat(k.trail); err != nil || used.After(trail.ModTime()) {
 			return "", err
@@ -72,6 +88,14 @@ func (k *Keeper) Doubt(end Reach, used time.Time) (string, error) {
 		return k.trail + " records a later vote", nil
 	}
 	return "", nil
+}
+
+// Loaded gives a folder its first stamp, if Doubt has cleared it. The blocks that it takes before its first vote may be older than its files.
+func (k *Keeper) Loaded() error {
+	if !k.cleared || len(k.found) > 0 {
+		return nil
+	}
+	return put(k.folder, k.validator, 0)
 }
 
 // Voting must succeed before votes leave. The write-ahead log has them, and is synced up to the given place.

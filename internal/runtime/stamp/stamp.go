@@ -4,6 +4,8 @@
 // time of birth. No copy of the file has the same two. A snapshot of the volume does, so a trail on another disk also says which
 // run voted last, and how far the write-ahead log then reached. The trail is never ahead of what the folder has synced. So
 // neither accuses a folder that has only lost power.
+//
+// A folder in which a program that makes no stamps has run last is judged by its files' times of birth.
 package stamp
 
 import (
@@ -76,10 +78,12 @@ func put(folder string, validator ledger.ValidatorID, run uint64) error {
 
 // Adopt makes a copied folder count as the original, and leaves it to the trail to say whether it is old.
 // Only whoever knows that the trail is the true one may call it.
-func Adopt(folder string) error {
+func Adopt(folder string, validator ledger.ValidatorID) error {
 	found, err := stampsIn(folder)
-	if err != nil || len(found) != 1 {
+	if err != nil || len(found) > 1 {
 		return err
+	} else if len(found) == 0 {
+		return put(folder, validator, 0)
 	}
 	s := found[0]
 	if actual, err := identityOf(filepath.Join(folder, s.name())); err != nil || actual.is(s.identity) {

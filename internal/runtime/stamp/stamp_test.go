@@ -70,8 +70,8 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 		"a copy":                               {func(m *machine) { m.folder = m.copy() }, voted, copied},
 		"a copy on a new machine":              {func(m *machine) { m.folder = m.copy(); m.trail += "x" }, voted, copied},
 		"a copy that has voted since":          {func(m *machine) { m.folder = m.copy(); m.run(later) }, later, ""},
-		"an adopted copy":                      {func(m *machine) { m.folder = m.copy(); m.must(Adopt(m.folder)) }, voted, ""},
-		"an adopted copy that is old":          {func(m *machine) { m.folder = m.copy(); m.must(Adopt(m.folder)) }, Reach{3, 899}, behind},
+		"an adopted copy":                      {func(m *machine) { m.folder = m.copy(); m.must(Adopt(m.folder, m.id)) }, voted, ""},
+		"an adopted copy that is old":          {func(m *machine) { m.folder = m.copy(); m.must(Adopt(m.folder, m.id)) }, Reach{3, 899}, behind},
 		"a snapshot from the same segment":     {func(*machine) {}, Reach{3, 899}, behind},
 		"a snapshot from an earlier segment":   {func(*machine) {}, Reach{2, 5000}, behind},
 		"a disk that another has stood in for": {func(m *machine) { m.on(m.TempDir()).run(Reach{1, 5}) }, voted, behind},
@@ -91,7 +91,7 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 			m := &machine{t, t.TempDir(), filepath.Join(t.TempDir(), "trail"), 7}
 			m.run(Reach{3, 100}, voted)
 			c.then(m)
-			doubt, err := m.open().Doubt(c.end, time.Now().Add(-time.Minute))
+			doubt, err := m.open().Doubt(Journal{End: c.end, Sealed: time.Now().Add(-time.Minute)})
 			if m.must(err); !strings.Contains(doubt, c.doubt) || (doubt == "") != (c.doubt == "") {
 				t.Errorf("the doubt is %q, want %q", doubt, c.doubt)
 			}

@@ -99,3 +99,17 @@ func TestOldBlocksOfAnotherLogStopTheStore(t *testing.T) {
 		})
 	}
 }
+
+// Neither journal has a label, as if an earlier program had written both.
+func TestAJournalThatIsLaidOverAnotherVouchesForNoVotes(t *testing.T) {
+	s := told()
+	own, theirs := s.written(t), s.written(t)
+	stray := newestSegment(t, theirs)
+	writeFile(t, own, stray, readFile(t, theirs, stray))
+	must(t, s.runOn(owned(own), func(store *Store) error {
+		if live := store.Live(); live.Floor != nil || live.Height != s.height() {
+			t.Errorf("it has the floor %v at height %d of %d", live.Floor, live.Height, s.height())
+		}
+		return nil
+	}))
+}

@@ -1,18 +1,30 @@
 package store
 
-import "github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+import (
+	"time"
 
-// End returns where Open found the write-ahead log to end. It needs one that has a Floor, and that no Load has continued.
-func (s *Store) End() (segment, offset uint64, err error) {
-	dir, newest := s.blocks.dir, s.blocks.newest
-	info, err := dir.fs.Stat(dir.join(newest.name()))
-	if err != nil {
-		return 0, 0, err
-	}
-	return newest.number, uint64(info.Size()), nil
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+)
+
+// Newest is the write-ahead log's last segment, as Open found it.
+type Newest struct {
+	Path         string
+	Number, Size uint64
+	Labelled     bool
+	Voted        time.Time // of the last block that is known to have been drafted while it took votes, or zero
 }
 
-// Synced returns how far the write-ahead log is durable, after Load. No later End of this folder is below that.
+// Newest needs a write-ahead log that has a Floor, and that no Load has continued.
+func (s *Store) Newest() (Newest, error) {
+	dir, g := s.blocks.dir, s.blocks.newest
+	info, err := dir.fs.Stat(dir.join(g.name()))
+	if err != nil {
+		return Newest{}, err
+	}
+	return Newest{dir.join(g.name()), g.number, uint64(info.Size()), s.labelled.owner != 0, s.voted}, nil
+}
+
+// Synced returns how far the write-ahead log is durable, after Load. No later Newest of this folder ends below that.
 func (s *Store) Synced() (segment, offset uint64) {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // scanned is what reading a segment from end to end finds.
@@ -22,6 +24,9 @@ type scanned struct {
 	unread error
 	tail   tail
 	label  label
+	// voted is the time of the last block that had a vote here, leaving out the first carriedHeights of those.
+	voted   time.Time
+	votedOn int
 
 	from  uint32          // a waypoint stands for what is before this offset
 	sound map[extent]bool // batches
@@ -98,6 +103,7 @@ func (s *scanned) add(f frame, body canon.Value) {
 		o := body.(*outline)
 		// A block that lacks a batch settles no vote, since it may have to be sealed again.
 		if !slices.ContainsFunc(o.batches, func(at extent) bool { return at != extent{} && at.offset >= s.from && !s.sound[at] }) {
+			s.noteVote(&o.block.Header)
 			s.live.Apply(&wal.Sealed{Block: &o.block})
 			s.entries = append(s.entries, entryOf(&o.block, f.extent))
 		}
@@ -113,5 +119,19 @@ func (s *scanned) add(f frame, body canon.Value) {
 		s.live.Apply(body)
 	default:
 		s.live.Apply(body)
+	}
+}
+
+// carriedHeights is how many of the first blocks that a segment has votes for may have been drafted before it began.
+const carriedHeights = 2
+
+func (s *scanned) noteVote(h *proof.Header) {
+	if slices.ContainsFunc(s.live.Records, func(record wal.Record) bool {
+		vote, ok := record.(*wal.Accepted)
+		return ok && vote.Committee == proof.Fleet && vote.Term == h.Height
+	}) {
+		if s.votedOn++; s.votedOn > carriedHeights {
+			s.voted = time.Unix(0, h.Time)
+		}
 	}
 }

@@ -75,7 +75,8 @@ type Store struct {
 
 	network      mark
 	owner        mark
-	labelled     label // the newest segment of the write-ahead log, as Open found it
+	labelled     label     // the newest segment of the write-ahead log, as Open found it
+	voted        time.Time // likewise
 	pruned       mark
 	prunedFleet  mark
 	tentative    tentativeMark

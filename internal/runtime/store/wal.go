@@ -28,9 +28,10 @@ func (s *Store) readWAL() error {
 	if err != nil {
 		return err
 	}
-	head.live, s.labelled = found.live, found.label
+	head.live, s.labelled, s.voted = found.live, found.label, found.voted
 	unmarked := s.owner.damaged || s.self != 0 && s.owner.value.Load() == 0
-	ownerless := unmarked && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
+	overlaid := slices.ContainsFunc(s.blocks.segments, func(g *segment) bool { return g != newest && g.number == newest.number })
+	ownerless := (unmarked || overlaid) && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
 	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless
 	if lost {
 		head.live.Apply(new(wal.Lost))

@@ -1,0 +1,51 @@
+package stamp
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// The files are made now. So a copy is a journal whose contents are of the past, and an original one whose contents are yet to come.
+func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
+	past, future := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	start := func(m *machine, j Journal) string {
+		k := m.open()
+		doubt, err := k.Doubt(j)
+		m.must(err)
+		m.must(k.Loaded())
+		return doubt
+	}
+	for name, c := range map[string]struct {
+		then    func(*machine, *Journal)
+		doubted bool
+	}{
+		"the original":                 {func(*machine, *Journal) {}, false},
+		"a restart in a stall":         {func(_ *machine, j *Journal) { j.Voted = time.Time{} }, false},
+		"a clock that is a bit ahead":  {func(_ *machine, j *Journal) { j.Voted = time.Now().Add(-j.Skew / 2) }, false},
+		"a copy with its times":        {func(m *machine, j *Journal) { m.must(os.Chtimes(j.Newest, past, past)) }, true},
+		"a copy without them":          {func(_ *machine, j *Journal) { j.Sealed, j.Voted = past, time.Time{} }, true},
+		"a segment that was copied in": {func(_ *machine, j *Journal) { j.Voted = past }, true},
+		"an adopted copy":              {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
+		"a new folder that has caught up in a stall": {func(m *machine, j *Journal) {
+			start(m, Journal{})
+			j.Labelled, j.Sealed = true, past
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := &machine{t, t.TempDir(), filepath.Join(t.TempDir(), "trail"), 7}
+			j := Journal{Newest: filepath.Join(m.folder, "segment"), Sealed: future, Voted: future, Skew: time.Minute}
+			m.must(os.WriteFile(j.Newest, nil, 0o600))
+			if made, err := identityOf(j.Newest); err == nil && made.born == 0 {
+				t.Skip("this file system has no times of birth")
+			}
+			c.then(m, &j)
+			for range 2 {
+				if doubt := start(m, j); (doubt != "") != c.doubted {
+					t.Errorf("the doubt is %q", doubt)
+				}
+			}
+		})
+	}
+}
