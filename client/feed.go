@@ -1,10 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// feedRetry is the pause after validators have failed to give what the feed waits for.
+const feedRetry = time.Second
 
 // feedPatience is how long one call of Options.Feed may hold the client up before those who wait for the client are told.
 // The feed itself may be among them, and nothing else would end its wait.
@@ -41,35 +48,141 @@ type delivery struct {
 	rewinds int // how many the loop had carried out, so that news from before a later one can be dropped
 }
 
-// runFeed calls Options.Feed until the client stops.
-func (c *Client) runFeed() {
-	rewinds := 0
-	for c.running.Err() == nil {
+// feeder is what only the feed's goroutine touches. A slow Options.Feed holds the loop up. The feeder's own waits must not: any payer
+// can cause them, and only the loop can end them.
+type feeder struct {
+	*Client
+	owed    arrears
+	rewinds int
+	height  uint64 // of the last news that has come
+	// known is the height of the last header that an earlier run verified. Lower blocks may be of another log, until that one comes.
+	known uint64
+}
+
+func newFeeder(c *Client, index Index) *feeder {
+	f := &feeder{Client: c, owed: arrears{room: cmp.Or(c.options.arrearsBytes, arrearsBytes)}, known: index.Cursor().Height}
+	if keeper, keeps := index.(writer.SealKeeper); keeps && keeper.LastSeal() != nil {
+		f.known = max(f.known, keeper.LastSeal().Header.Height)
+	}
+	return f
+}
+
+// run calls Options.Feed until the client stops.
+func (f *feeder) run() {
+	for f.running.Err() == nil {
+		if len(f.owed.stretches) > 0 && f.proved() {
+			f.deliver(f.owed.take())
+			continue
+		}
 		select {
-		case d := <-c.feed:
-			if d.rewinds == rewinds && c.deliver(&d.news) {
-				rewinds++
-			}
-		case <-c.running.Done():
+		case d := <-f.feed:
+			f.owe(d)
+		case <-f.running.Done():
 		}
 	}
 }
 
-// deliver gives news to the feed, and reports whether that asked to go back.
-func (c *Client) deliver(news *News) (rewound bool) {
-	news.OpenMemo = c.OpenMemo
-	err := c.options.Feed(news)
-	var rewind *Rewind
-	if errors.As(err, &rewind) {
+func (f *feeder) proved() bool {
+	return f.options.RawFeed || f.height >= f.known || f.Progress().State != Learning
+}
+
+func (f *feeder) owe(d delivery) {
+	if d.rewinds == f.rewinds {
+		f.owed.add(d.news)
+		f.height = max(f.height, d.news.Cursor.Height)
+	}
+}
+
+// persist repeats a question to validators until it is answered, and takes news meanwhile. It returns false if the client has stopped.
+func (f *feeder) persist(ask func() error) bool {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for err := ask(); err != nil && f.running.Err() == nil; err = ask() {
+			f.options.Logger.Warn("the feed waits for old blocks", "processor", f.options.Processor, "error", err)
+			select {
+			case <-time.After(feedRetry):
+			case <-f.running.Done():
+			}
+		}
+	}()
+	for {
+		select {
+		case d := <-f.feed:
+			f.owe(d)
+		case <-done:
+			return f.running.Err() == nil
+		}
+	}
+}
+
+func (f *feeder) deliver(s stretch) {
+	if s.news == nil && !f.persist(func() error {
+		reply, err := f.read(f.running, func(w *writer.Writer, request uint64) { w.Reread(request, s.after, s.through) })
+		s.news = reply.News
+		return err
+	}) {
+		return
+	}
+	s.news[0].Start = s.start
+	for _, news := range s.news {
+		if f.running.Err() != nil || !f.options.RawFeed && !f.judge(&news) || !f.call(&news) {
+			return
+		}
+		for len(f.feed) > 0 && len(f.owed.stretches)+len(s.news) > 1 { // the loop waits only for a feed that is owed nothing else
+			f.owe(<-f.feed)
+		}
+	}
+}
+
+// judge notes which of others' transfers are no true returns. It returns false if the client has stopped.
+func (f *feeder) judge(news *News) bool {
+	var claims []ledger.Logged
+	var unknown []uint64 // the payments that validators must be asked for
+	history := f.options.History
+	news.Update.EachWithCredits(func(l *ledger.Logged) {
+		if l.Returns == 0 || l.Processor == f.options.Processor {
+			return
+		}
+		if claims = append(claims, *l); l.Outcome == ledger.Posted && (history == nil || l.Returns <= history.Floor()) {
+			unknown = append(unknown, l.Returns)
+		}
+	})
+	return len(claims) == 0 || f.persist(func() error {
+		for ; len(claims) > 0; claims = claims[1:] {
+			l := &claims[0]
+			if len(unknown) > 0 && unknown[0] == l.Returns {
+				unknown = unknown[1:]
+				f.fetchAhead(l.Returns, unknown)
+			}
+			isReturn, err := f.IsReturn(f.running, l)
+			if errors.Is(err, ErrGone) {
+				news.Unchecked = append(news.Unchecked, *l)
+			} else if err != nil {
+				return err
+			}
+			if !isReturn {
+				news.NoReturns = append(news.NoReturns, l.Position)
+			}
+		}
+		return nil
+	})
+}
+
+// call gives news to Options.Feed, and reports whether that wants the next.
+func (f *feeder) call(news *News) bool {
+	news.OpenMemo = f.OpenMemo
+	err := f.options.Feed(news)
+	if rewind, rewinds := errors.AsType[*Rewind](err); rewinds {
+		f.rewinds++
+		f.owed.clear()
 		// The loop may be waiting for room in the feed, so this goroutine must not wait for the loop.
-		go c.tell(func(l *loop) {
+		go f.tell(func(l *loop) {
 			l.rewinds++
 			l.writer.RewindFeed(rewind.To)
 		})
-		return true
+	} else if err != nil {
+		f.stop(fmt.Errorf("the feed failed at height %d: %w", news.Cursor.Height, err))
 	}
-	if err != nil {
-		c.stop(fmt.Errorf("the feed failed at height %d: %w", news.Cursor.Height, err))
-	}
-	return false
+	return err == nil
 }

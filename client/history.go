@@ -8,7 +8,7 @@ import (
 )
 
 // History is a caller's own record of the feed: every entry after Floor and up to Position that moved the processor's money, or began or ended
-// one of its holds, as it was logged. Its methods may be called concurrently.
+// one of its holds, as News.Update.EachWithCredits gives it. Its methods may be called concurrently.
 type History interface {
 	Floor() uint64
 	Position() uint64

@@ -39,7 +39,7 @@ type returned struct {
 }
 
 // IsReturn reports whether a logged entry truly gives back the payment that its field Returns names. That field is only its
-// sender's word, in the feed as in a receipt. A true return is posted, names a payment that is no return itself, goes back between
+// sender's word, in a receipt or a raw feed. A true return is posted, names a payment that is no return itself, goes back between
 // the same two accounts, and with the earlier true returns is no more than was paid. Any other transfer is a plain payment.
 //
 // What Options.History lacks is read from validators, back to the payment. That reading goes on where it was if ctx ends and the

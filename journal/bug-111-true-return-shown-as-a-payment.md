@@ -16,8 +16,17 @@ If every validator says that it lacks the blocks, there will never be a verdict.
 a camt.053 has the code `unchecked`, and no message is delivered. Waiting for ever was not chosen, since any payer could then stop the events by naming a pruned position.
 `TestEventsSayWhatNoValidatorGives` shows it.
 
-**Left.** The Go feed gives `Returns` unjudged, and `Client.IsReturn` judges it. Judging in the feed was designed, and not built. A verdict needs a client that has reached the present,
-and the client reaches it only as fast as the feed takes blocks. So it would have to drop the blocks, judge, and learn them again, for each old return, and would submit nothing meanwhile.
-Any payer could cause that with one cent. A `History` also needs each entry as it was logged. `TestTheFeedShowsAFalseReturnAsAPayment` is expected to fail.
+**The Go feed** gave `Returns` unjudged. It now waits for `Client.IsReturn` on each of others' transfers. A verdict needs a client that has reached the present,
+and the client used to get there only as fast as the feed took blocks. So while the feed waits, it goes on taking them. It keeps 32 MiB, and of the rest only a header for each 4 MiB,
+from which it reads them again (`client/arrears.go`). The gateway judges later, and sets `RawFeed`.
+
+| Not chosen | Why |
+|---|---|
+| Drop the blocks, judge, and rewind the client | It would submit nothing meanwhile, and any payer could cause that with one cent |
+| Judge inside `News.Each` | That cannot fail, so a client that is closed would let a cursor pass an entry |
+| Wait for a bounded time | A flood could then hide a true return |
+
+`TestTheFeedShowsAFalseReturnAsAPayment` and `TestAFeedThatAwaitsAVerdictDoesNotHoldTheClientUp` were seen to fail without it.
 
 **Cost.** Events wait while no archive answers. Behind two million returns, each old payment that is returned takes a reading of its own.
+A Go feed without a `History` asks for a receipt for each returned payment, and waits while the log is read back to the oldest. One that is far behind reads its blocks up to three times.

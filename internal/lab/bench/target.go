@@ -88,6 +88,7 @@ func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, w
 		}
 		holds := newHoldSender(p)
 		if t.Holds {
+			options.RawFeed = true // it reads no returns
 			options.Feed = func(news *client.News) error {
 				news.Each(holds.see)
 				return nil

@@ -12,9 +12,11 @@ import (
 type Review struct{ walk }
 
 // NewReview begins a Review. The head must be current.
-func (f *Fetcher) NewReview() *Review {
-	head := f.peers.head
-	return &Review{walk{env: f.env, head: head, fetcher: f, at: head.cursor.Mark()}}
+func (f *Fetcher) NewReview() *Review { return f.NewReviewFrom(f.peers.head.cursor.Mark()) }
+
+// NewReviewFrom begins a Review at a header that is known to be the log's.
+func (f *Fetcher) NewReviewFrom(top proof.Mark) *Review {
+	return &Review{walk{env: f.env, head: f.peers.head, fetcher: f, at: top}}
 }
 
 // Step gives visit the next blocks, if they have come. None is at the floor or below it. The floor must be below Height.
@@ -28,17 +30,17 @@ func (r *Review) Height() uint64 { return r.at.Height }
 // Position returns the position after which every entry has been visited.
 func (r *Review) Position() uint64 { return r.at.Position }
 
-// Failure returns why a Review is stuck. It is nil if only the span was too long, so that Retry gets further.
-func (r *Review) Failure() error {
-	err := r.fetcher.Failure(r.fetch.gone)
-	if errors.Is(err, env.ErrGone) && r.length != 1 {
+// Unstick has a Review that is stuck go on from where it is, with a single block, since a longer span may begin among pruned ones.
+// It returns why it was stuck, unless that may be all.
+func (r *Review) Unstick() error {
+	if !r.Stuck() {
 		return nil
 	}
-	return err
-}
-
-// Retry has a Review that is stuck go on from where it is, with a single block, since a longer span may begin among pruned ones.
-func (r *Review) Retry() {
+	err := r.fetcher.Failure(r.fetch.gone)
+	if errors.Is(err, env.ErrGone) && r.length != 1 {
+		err = nil
+	}
 	r.fetch, r.server, r.length = nil, nil, 1
 	r.env.WakeAfter(time.Millisecond)
+	return err
 }

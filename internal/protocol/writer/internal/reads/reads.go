@@ -60,6 +60,7 @@ type read struct {
 	step    func() (reply env.Reply, done bool)
 	asking  *follow.Request // nil if it never asks a validator
 	search  *follow.Search  // nil unless it needs one
+	review  *follow.Review  // likewise
 }
 
 // New returns Reads with none under way.
@@ -111,6 +112,13 @@ func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 	for _, r := range rs.open {
 		if r.asking != nil && !yield(r.asking) {
 			return
+		}
+		if r.review != nil {
+			for request := range r.review.Requests {
+				if !yield(request) {
+					return
+				}
+			}
 		}
 		if r.search != nil {
 			for request := range r.search.Requests {

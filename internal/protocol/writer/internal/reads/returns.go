@@ -106,11 +106,7 @@ func (list *returnList) step(review *follow.Review, floor uint64, q returnsOf) e
 	if review.Step(floor, list.add); list.size > maxListedReturns {
 		list.narrow(q)
 	}
-	if review.Stuck() {
-		defer review.Retry()
-		return review.Failure()
-	}
-	return nil
+	return review.Unstick()
 }
 
 func (list *returnList) dropUpTo(position uint64) {
