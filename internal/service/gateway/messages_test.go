@@ -184,16 +184,18 @@ func (b *banks) begin(t *testing.T, c *api.Caller, message string) (position uin
 	return position
 }
 
-// receive returns the first message after a position that has a text in it.
+// receive returns the first message after a position that has a text as the whole name or value of an element. A part of
+// a value will not do: "R-1" is also in the header's "TIDEWATER-12", and a position may be in any time or UETR.
 func (b *banks) receive(t *testing.T, c *api.Caller, after uint64, text string) (found document) {
 	t.Helper()
+	whole := regexp.MustCompile(fmt.Sprintf(">%[1]s<|</%[1]s>", regexp.QuoteMeta(text)))
 	e2e.Eventually(t, "a message with "+text, func() bool {
 		for {
 			message, position, err := c.Receive(t.Context(), after, time.Second)
 			if err != nil || message == nil {
 				return false
 			}
-			if after = position; bytes.Contains(message, []byte(text)) {
+			if after = position; whole.Match(message) {
 				found = b.keep(t, message)
 				if bytes.Contains(message, []byte("<Assgnmt>")) { // a recall has no ClrSysRef
 					want(t, "the position in the header", fmt.Sprint("TIDEWATER-", position), strings.Fields(found.all("Id"))[0])
