@@ -521,3 +521,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [123: a leader of the seal can leave out three committees (open)](bug-123-three-committees-left-out.md)
 - [133: protocol 3 shows others' data (open)](bug-133-others-data-can-be-read.md)
 - [134: an idle network fills its disk (open)](bug-134-an-idle-network-grows.md)
+- [490: a test took a header's identifier for a return's](bug-490-a-test-took-a-header-for-a-return.md)

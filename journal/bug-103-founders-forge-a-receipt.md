@@ -1,8 +1,8 @@
-# 103: founders can forge a receipt for a verifier that has only genesis
+# 103: founders could forge a receipt for a verifier that has only genesis
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: e7bd53e. Status: current.
 
-**Found by** a model that checked every promise. **It is open.**
+**Found by** a model that checked every promise.
 
 **How it shows.** A fleet grows from four to ten within the trust period. Three founders, whom ten tolerate, seal a log of their own. `verify` takes its receipt if it has no anchor from after the growth.
 
@@ -12,9 +12,15 @@ bytes in both. It must accept in the second, so it accepts in the first.
 | Tried or weighed | Result |
 |---|---|
 | `verify` refuses genesis alone (built) | The forgery was refused, and so was a true receipt of a network that had never changed. An anchor from before the growth leaves the same hole |
-| The log refuses to let a fleet double within a trust period (not built) | It would close the hole for whole logs. But growing from 4 to 960 would take months, and protocols 3 and 4 cannot change |
+| The log refuses to let a fleet double within a trust period | Chosen, after a model that checked the argument above named it |
 | `verify` asks the validators (not built) | It is then not offline, and needs a member's key. Gateways, audits and the console do ask |
 
-An anchor from after the growth refuses the receipt: `TestLiarsOfAGrownFleetCannotSealForTheFormerOne`. The script in `test/known` is expected to fail.
+**Fix.** Under protocol 5 the log refuses an amendment that raises f to the quorum of a roster that was in force within the trust period (`ledger/growth.go`). The books keep when each roster was replaced,
+and a manifest that has those times is of version 5. The block that hands over to protocol 5 records none, since e0575b3 executes it too. Under protocols 3 and 4, `amend` refuses such growth and says to switch.
 
-**Checked by a model that did not write it.** The offline argument holds, but protocol 5 could refuse a fleet whose f reaches the quorum of any roster within the trust period. Growing from 4 to 960 would then take about four months. That is untried.
+**Tests.** `TestAFleetOutgrowsNoRosterThatIsStillTrusted`, `TestManifestsKeepWhenRostersWereReplacedOnlyUnderProtocol5` and `TestAFleetOutgrowsItsFoundersOnlyUnderProtocol5`.
+The finder's script can no longer grow its fleet, so it is gone. A copy that expects the refusal, waits out a short trust period and submits again showed `verify` refusing the forgery.
+
+**Cost.** With the default period, growing from 4 to 960 takes eight doublings and 14 weeks. A fleet of 960 can grow to 1,920 at once.
+
+**What it does not cover.** Growth that e0575b3's `amend` logs under protocol 4. Liars that have left, together with others that stay, are bug 132.

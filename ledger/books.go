@@ -223,6 +223,8 @@ type Books struct {
 	// Pending is Roster with the amendments logged since. Each is in force from the next epoch to be drawn, but for its
 	// suspensions and processors' keys, which cannot wait and concern no validator's seat.
 	Pending *Roster
+	// Replaced has a time by which each roster before Roster was replaced, from the founding one on. Protocol 5 fills it as each epoch ends.
+	Replaced []int64
 	// Outstanding is the money of genesis, plus what has been issued, less what has been redeemed.
 	Outstanding Money
 	MemoChanges MemoChanges

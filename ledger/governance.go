@@ -159,7 +159,7 @@ func (a *Amendment) AwaitsSwitch(inForce, pending *Roster) bool {
 //
 // A bundle is admitted whole, and an approved amendment is no secret. So one that replaces its own submitter's key must end its
 // bundle, or whoever has that key could spend behind it. Another processor can still submit an amendment that was refused for that.
-func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bool) Outcome {
+func (b *Books) amend(scheme keys.Scheme, c *clock, p ProcessorID, e *Entry, endsBundle bool) Outcome {
 	if !b.chargeCostly(p) {
 		return OverQuota
 	}
@@ -173,7 +173,7 @@ func (b *Books) amend(scheme keys.Scheme, p ProcessorID, e *Entry, endsBundle bo
 		return Unauthorized
 	case err != nil || slices.ContainsFunc(a.ProcessorKeys, b.unfit):
 		return Invalid
-	case b.Roster.Protocol >= Protocol5 && len(a.Validators) > 0 && !b.handsOver(next):
+	case b.Roster.Protocol >= Protocol5 && len(a.Validators) > 0 && (!b.handsOver(next) || b.growsTooSoon(next, c)):
 		return Invalid
 	case !endsBundle && slices.ContainsFunc(a.ProcessorKeys, func(k ProcessorKey) bool { return k.Processor == p }):
 		return Unauthorized

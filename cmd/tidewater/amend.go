@@ -182,11 +182,20 @@ func (f proposalFlags) read() (*founding.Proposal, *founding.Review, error) {
 
 func printReview(out *output, r *founding.Review, last string) error {
 	g, before, after := r.Before.Genesis, len(r.Before.Fleet), len(r.After.Fleet)
+	if r.After.Outgrown() != nil {
+		last = growthRule(r.After) + ".\n" + last
+	}
 	return out.print(r, "Amendment %d of %q will:\n  %s\nA seal needs %d of %d validators now, and will need %d of %d.\n"+
 		"%d validators stay as they are. Approve only while %d of those are voting.\n"+
 		"%d of %d operators must approve the terms %s\n%s",
 		len(r.After.Amendments), g.Name, strings.Join(r.Effects, "\n  "), ledger.Quorum(before), before, ledger.Quorum(after), after,
 		r.After.Staying(r.Before), ledger.Quorum(after), r.Before.Threshold, len(r.Before.Approvers()), r.Terms, last)
+}
+
+// growthRule says when the log takes a fleet that outgrows an earlier one.
+func growthRule(after *ledger.Roster) string {
+	return fmt.Sprintf("The log takes a fleet of %d only once the fleet of %d has been replaced for the trust period of %v",
+		len(after.Fleet), len(after.Outgrown().Fleet), after.Genesis.Trusted())
 }
 
 type amendShowCommand struct{ proposalFlags }
@@ -280,6 +289,10 @@ func withRemedies(err error) error {
 	return err
 }
 
+var errAmendmentInvalid = errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
+	"or the roster has changed since it was proposed, or a key in it has been used, or it re-keys a processor that is still pending, " +
+	"or a switch of protocol is pending")
+
 func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	proposal, review, err := c.read()
 	if err != nil {
@@ -319,10 +332,10 @@ func (c *amendSubmitCommand) Run(ctx context.Context, out *output) error {
 	switch {
 	case len(answer.Results) != 1 || answer.Results[0].Status == api.Pending:
 		return errors.New("the amendment may yet commit; repeat the command to find out")
+	case answer.Results[0].Outcome == ledger.Invalid.String() && review.After.Outgrown() != nil:
+		return fmt.Errorf("%w, or it comes too soon\n%s", errAmendmentInvalid, growthRule(review.After))
 	case answer.Results[0].Outcome == ledger.Invalid.String():
-		return errors.New("the log refused the amendment this time: it is logged already, which a validator's /plan shows, " +
-			"or the roster has changed since it was proposed, or a key in it has been used, or it re-keys a processor that is still pending, " +
-			"or a switch of protocol is pending")
+		return errAmendmentInvalid
 	case answer.Results[0].Outcome == ledger.Unauthorized.String(): // the approvals have been checked here
 		return errors.New("the log refused the amendment, since it replaces the key of the gateway that sent it, and that " +
 			"gateway wrote more behind it: submit through another processor's gateway")

@@ -28,7 +28,6 @@ func init() {
 // Scripts is the list. A fix takes its script off it.
 var Scripts = []Script{
 	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
-	{Bug: 103, Path: "promises/known-103-founders-forge-a-receipt.py"},
 	{Bug: 259, Path: "leads/memo-retry-conflicts-after-going-back.py", Old: true},
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 125, Path: "stress/known-125-thawed-validator-is-needed.py", Heavy: true},
