@@ -20,4 +20,8 @@ Earlier programs refuse the request.
 
 `TestCheckpointsThatRotAreMended` and `TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains` failed without these. The first replaces an expected failure of the store alone, which has no peers to mend a chunk from.
 
-**What remains.** A profile that is damaged in most copies at the same place is not read again from the block that opened its account.
+**A profile that is damaged in every copy.** A patrol writes the profiles of each page that is still lacking again, from the blocks that opened their accounts: `internal/runtime/store/opened.go`.
+The page counts once it has its sealed hash, and peers then fetch it. That takes up to two rounds, on any validator that has those blocks whole.
+`TestAProfileThatIsDamagedInEveryCopyIsReadFromItsBlock` fails without it.
+
+**What remains.** A profile that was imported at the founding is in no block. If every copy of it is destroyed, and it is not coded, only a backup has it.

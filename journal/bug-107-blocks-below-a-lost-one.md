@@ -15,5 +15,16 @@ D1a's run that fetched nothing was not traced. It depended on a manifest, which 
 
 **Cost.** A few more requests for a hole that cannot be filled. No format changes.
 
-**What remains.** Protocol 3 has no ancestry, so what D1a showed still holds for it. If two blocks in a row are lost and the lower has an odd height, no other block has that one's hash.
-The rest of its subtree then cannot be proved, unless a manifest names it. All below that subtree is fetched.
+**Where no hash leads.** Protocol 3 has no ancestry, and under protocol 4 several lost blocks can take the only hash of those just below. Only seals can prove such blocks.
+
+| When to believe a seal | Verdict |
+|---|---|
+| At once | A validator that is cut off takes the forgeries of keys that have been retired meanwhile |
+| On the word of f+1 peers | With pruning, fewer may have the block |
+| **Once the log has gone on since it came, if it stands under the roster then in force** | Its signers' keys were still trusted when it came. `internal/protocol/catchup/sightings.go` |
+
+`TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without this, and `TestASealIsJudgedByTheRosterThatWasInForceWhenItCame` offers the forgeries.
+Seals do not tell two logs apart. So if the scheme has accepted a second log, a liar could fill such a stretch from the first.
+
+**What remains** cannot be proved: a seal by keys that have since been replaced, or any seal while the log stands still, which is all that a validator that is cut off sees too.
+The last case of `TestABlockThatNobodyHasHoldsUpNoOthers` is expected to fail for that.

@@ -22,5 +22,11 @@ The scrub stops the validator at a block of an unknown roster, or one that the n
 
 **Cost.** 66 bytes in each segment, and a header's hash for each block that the scrub reads.
 
-**What remains.** A segment that an earlier program wrote has no label, so it passes if it is copied into a marked folder of the same network.
-Blocks of a second log of this network pass if they have a hole on each side.
+**A segment of an earlier program** has no label, and its records name no voter. Its votes are not trusted if [its times show it to be a copy](bug-101-unmarked-backups.md), or if another segment has its number.
+`TestAJournalThatIsLaidOverAnotherVouchesForNoVotes` fails without the second. On four real validators of e0575b3, each was given its neighbour's segments, over its own or in their place, and none trusted them.
+
+**Blocks between two holes.** Filling the upper hole has always stopped the validator. The scrub now also compares blocks across a hole, by their times, positions and the subtrees that both ancestries name:
+`TestBlocksOfTwoLogsAreToldApartAcrossAHole`.
+
+**What remains** leaves no sign on the disk: an earlier program's segment that is moved, and not copied, into a marked folder in place of its own;
+and blocks of a second log below a hole that nobody can fill, if no block above has a hash that covers them alone.

@@ -379,3 +379,8 @@ The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its ch
   A trace showed three of the replay's, one for each silent source, and two polls of a validator that was not behind. Such polls go to random peers and pass over nobody, so the old count held only while they missed the silent.
 - `TestLargeUpdatesComeThroughANarrowLink` was an expected failure. Its link now shows arriving bytes, is shared equally, and can break. Its sizes are the same, and its limit is 20 s for 30.
 - `TestOnePortThatOverstatesItsHeightStopsNoLookUp` was one too. Its validators now state their height, and those of the audit's tests send blocks in the bulk lane, as real ones do.
+
+## Copies and rot
+
+- `TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains` finds its damage by a read, where it waited for a patrol. A patrol now mends that page from its blocks, so the test would not reach the joining.
+- The tests that need a second log give each copied folder a true stamp, as a snapshot has, where they deleted the stamp. A copy without one is now doubted.

@@ -102,6 +102,6 @@ type Status struct {
 	MissingBlocks uint64 `json:"missing_blocks"` // of those that it means to keep
 	MissingPages  int    `json:"missing_profile_pages"`
 	Coded         Coded  `json:"coded,omitzero"`
-	// Complete means that it has looked, and holds every block, share and profile that it means to.
+	// Complete means that it has looked, and holds every block, share and profile that it means to, and a way to its state.
 	Complete bool `json:"complete"`
 }

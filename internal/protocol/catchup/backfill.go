@@ -38,6 +38,7 @@ type backfill struct {
 	bridge        bridge
 	missingBlocks uint64
 	missingPages  int
+	stateless     bool                 // the disk has neither the whole log nor a sound checkpoint
 	lackedPages   map[wire.PageID]bool // at the last sweep
 	pagesCoded    bool                 // then
 	yielding      yielding
@@ -57,7 +58,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		b.sweepPages(r)
 	}
 	r.wake(b.nextSweep)
-	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.bridge.fetcher) && !b.bridge.wanted {
+	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && b.bridge.idle() {
 		return
 	}
 	pace := r.pacer.pace(now)
@@ -86,7 +87,8 @@ func within(bounds Span, spans []Span) (inside []Span) {
 }
 
 func (b *backfill) sweepBlocks(r *Replica) {
-	holes := r.wanted(r.disk.Holes())
+	holes := r.disk.Holes()
+	b.stateless, holes = len(holes) > 0 && !hasSoundCheckpoint(r.disk), r.wanted(holes)
 	b.holes, b.missingBlocks = r.wanted(b.holes), 0
 	for _, hole := range holes {
 		b.missingBlocks += hole.Last - hole.First + 1

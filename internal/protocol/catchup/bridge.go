@@ -15,12 +15,15 @@ import (
 const maxLandings = 4
 
 // bridge takes a descent past a block that nobody gives. A header names a manifest, which names every block of its scan, so
-// those are chained to the head without the blocks between. Under protocol 3 nothing else leads past a block, and no seal is believed.
+// those are chained to the head without the blocks between. Where none does, it goes by sightings.
 type bridge struct {
-	fetcher  *fetcher  // nil until needed
-	wanted   bool      // the next step looks for a manifest that it lacks
-	landings []landing // newest first
+	fetcher   *fetcher  // nil until needed
+	wanted    bool      // the next step looks for a manifest that it lacks
+	landings  []landing // newest first
+	sightings sightings
 }
+
+func (b *bridge) idle() bool { return idle(b.fetcher) && !b.wanted && b.sightings.wanted == Span{} }
 
 // landing is what a manifest that is chained to the head says of blocks.
 type landing struct {
@@ -42,13 +45,18 @@ func (b *bridge) below(hole Span) (height uint64, hash canon.Hash, ok bool) {
 }
 
 func (b *bridge) step(r *Replica, now time.Time, pace int) {
+	if b.idle() && len(b.sightings.seen) == 0 {
+		return
+	} else if b.fetcher == nil {
+		b.fetcher, b.sightings.tasks = newFetcher(r, 1, backfillTries), nil
+	}
 	if b.wanted && idle(b.fetcher) {
 		b.wanted = false
 		if c := b.lacks(r); c.Height > 0 {
 			b.fetch(r, c)
 		}
 	}
-	if !idle(b.fetcher) {
+	if b.sightings.step(r, now, b.fetcher); !idle(b.fetcher) {
 		b.fetcher.step(now, pace)
 	}
 }
@@ -73,9 +81,6 @@ func (b *bridge) lacks(r *Replica) (none proof.Checkpoint) {
 }
 
 func (b *bridge) fetch(r *Replica, c proof.Checkpoint) {
-	if b.fetcher == nil {
-		b.fetcher = newFetcher(r, 1, backfillTries)
-	}
 	b.fetcher.add(&task{
 		request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: c.Height} },
 		accept: func(m wire.Message) (bool, error) {

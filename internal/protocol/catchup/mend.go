@@ -80,3 +80,10 @@ func (b *backfill) chunkTask(r *Replica, c DamagedChunk) *task {
 		},
 	}
 }
+
+func hasSoundCheckpoint(disk Disk) bool {
+	damaged := disk.DamagedChunks()
+	return slices.ContainsFunc(disk.Checkpoints(), func(span Span) bool {
+		return !slices.ContainsFunc(damaged, func(c DamagedChunk) bool { return c.From == span.First })
+	})
+}

@@ -27,7 +27,7 @@ type rotting struct {
 
 func (p *past) rotting(t *testing.T) rotting {
 	files := vfs.NewMem()
-	s, err := store.Open("/data", store.Options{FS: testdisk.Of(files)})
+	s, err := store.Open("/data", store.Options{FS: testdisk.Of(files), SegmentBytes: 32 << 10})
 	must(t, err)
 	t.Cleanup(func() { s.Close() })
 	for _, c := range p.committed[1:] {
@@ -88,8 +88,8 @@ func TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains(t *testing.T) {
 		for i := range int64(6) {
 			disks = append(disks, w.rotting(t))
 			disks[i].spoil(t, "profiles/1", (first+i%2)*(2+ledger.MaxProfile)+10+i, "junk")
+			_, _ = disks[i].Page(wire.PageID{Book: 1}, 1) // this finds the damage; a patrol would also mend it
 		}
-		time.Sleep(30 * time.Minute)
 		if w.disk = disks[0].Store; !w.disk.PageHash(wire.PageID{Book: 1}).IsZero() {
 			t.Fatal("the page is not damaged")
 		}
@@ -103,4 +103,44 @@ func TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains(t *testing.T) {
 		}
 		w.complete(10 * time.Minute)
 	})
+}
+
+func TestAProfileThatIsDamagedInEveryCopyIsReadFromItsBlock(t *testing.T) {
+	sealed()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, catchup.Config{})
+		own := w.rotting(t)
+		own.spoil(t, "profiles/1", int64(w.Roster.Genesis.Processors[0].Accounts)*(2+ledger.MaxProfile)+10, "junk")
+		time.Sleep(30 * time.Minute)
+		w.disk = own.Store
+		w.start(catchup.Config{}, own.state)
+		w.conduct = func(_ ledger.ValidatorID, request, _ wire.Message) (wire.Message, time.Duration) {
+			return catchup.Serve(own, wire.Peer{}, request), prompt
+		}
+		w.complete(10 * time.Minute)
+	})
+}
+
+// It could not start again by itself, nor help a wiped peer to.
+func TestAValidatorWithNeitherItsOldBlocksNorACheckpointIsNotComplete(t *testing.T) {
+	sealed()
+	for _, name := range []string{"%020[1]d.chunks", "%020d-%020d.manifest"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, catchup.Config{})
+			own := w.rotting(t)
+			held := own.Checkpoints()
+			must(t, errors.Join(own.Keep(catchup.Keep{PruneBelow: held[0].First}), own.Flush()))
+			w.disk, w.conduct = own.Store, refuse
+			coded := catchup.Coded{Origin: 1, Safe: held[0].First - 1, Next: held[0].First}
+			w.start(catchup.Config{Coded: func() catchup.Coded { return coded }}, own.state)
+			w.until("completion", time.Minute, func() bool { return w.replica.Status().Complete })
+			for _, span := range held {
+				own.spoil(t, "checkpoints/"+fmt.Sprintf(name, span.First, span.Last), 20, "junk")
+			}
+			time.Sleep(3 * time.Minute)
+			if w.pass(time.Minute); w.replica.Status().Complete {
+				t.Errorf("it is complete with the holes %v and the checkpoints %v", own.Holes(), own.Checkpoints())
+			}
+		})
+	}
 }

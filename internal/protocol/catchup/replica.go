@@ -253,7 +253,7 @@ func (r *Replica) Status() Status {
 		status.Status = r.core.Status()
 	}
 	status.Coded = r.coded()
-	status.Complete = r.backfill.swept && status.MissingBlocks == 0 && status.MissingPages == 0 &&
+	status.Complete = r.backfill.swept && !r.backfill.stateless && status.MissingBlocks == 0 && status.MissingPages == 0 &&
 		status.Coded.Unchecked == 0 && !status.Coded.PagesUnsettled && r.backfill.pagesCoded == r.pagesCoded()
 	if r.restoration != nil {
 		status.Restoring, status.MissingChunks = r.restoration.target.Height, r.restoration.missingChunks

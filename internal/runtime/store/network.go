@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -72,21 +74,30 @@ type lineage struct {
 	roster *ledger.Roster
 	height uint64
 
-	last *proof.Header
+	last *proof.Block
 	in   string // the segment that has it
 }
 
 // admit takes blocks in ascending order.
-func (l *lineage) admit(h *proof.Header, in string) error {
-	switch {
+func (l *lineage) admit(b *proof.Block, in string) error {
+	switch h := &b.Header; {
 	case h.Height > l.height:
 	case l.roster.Former(h.Roster) == nil:
 		return errStray("another network", in)
-	case l.last != nil && l.last.Height+1 == h.Height && l.last.Hash() != h.Previous:
-		return errStray("two logs", fmt.Sprintf("block %d in %s and block %d in %s", l.last.Height, l.in, h.Height, in))
+	case l.last != nil && excludes(l.last, b):
+		return errStray("two logs", fmt.Sprintf("block %d in %s and block %d in %s", l.last.Header.Height, l.in, h.Height, in))
 	}
-	l.last, l.in = h, in
+	l.last, l.in = b, in
 	return nil
+}
+
+// excludes reports whether two blocks cannot be of one log, even with a hole between them.
+func excludes(earlier, later *proof.Block) bool {
+	named := earlier.Ancestors()
+	return chain.PlaceOf(&earlier.Header).Excludes(&later.Header) || slices.ContainsFunc(later.Ancestors(), func(a proof.Ancestor) bool {
+		return a.Height == earlier.Header.Height && !a.Is(earlier) ||
+			slices.ContainsFunc(named, func(other proof.Ancestor) bool { return other.Height == a.Height && other != a })
+	})
 }
 
 // claim marks the folder as this network's and this validator's, once it has loaded.

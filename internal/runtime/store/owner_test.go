@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 func TestAJournalOfUnknownOwnerVouchesForNoVotes(t *testing.T) {
@@ -112,4 +113,29 @@ func TestAJournalThatIsLaidOverAnotherVouchesForNoVotes(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestBlocksOfTwoLogsAreToldApartAcrossAHole(t *testing.T) {
+	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol3, EpochRounds: 12})
+	first, second := n.Sealer(), n.Sealer()
+	for _, s := range []*testnet.Sealer{first, second} {
+		s.Switch(ledger.Protocol4)
+		for s.State.Height() < 50 {
+			s.Seal()
+		}
+	}
+	first.Seal(first.Writer(1).Bundle(testnet.Transfer(1, "1:1", "0:1", 5)))
+	for second.Seal(second.Writer(1).Bundle(testnet.Transfer(1, "1:1", "0:1", 6))); first.State.Height() < 100; second.Seal() {
+		first.Seal()
+	}
+	for i, later := range first.Blocks {
+		if at := slices.IndexFunc(first.Blocks[:i], func(earlier *proof.Block) bool { return excludes(earlier, later) }); at >= 0 {
+			t.Fatalf("block %d excludes block %d of its own log", at+1, i+1)
+		}
+	}
+	for _, height := range []int{63, 70} {
+		if !excludes(second.Blocks[height-1], first.Blocks[99]) {
+			t.Errorf("block %d of another log passes", height)
+		}
+	}
 }

@@ -19,7 +19,7 @@ const (
 func (s *Store) patrol() {
 	for s.pause(patrolPause); s.Err() == nil; s.pause(patrolPause) {
 		var last *segment
-		top := s.Height()
+		top, reopening := s.Height(), s.newReopening()
 		for height, g := s.blocks.nextHeld(1); g != nil && height <= top && s.Err() == nil; height, g = s.blocks.nextHeld(height + 1) {
 			if g != last {
 				s.blocks.dir.uncache(g.name())
@@ -27,10 +27,12 @@ func (s *Store) patrol() {
 			size := patrolBlock
 			if b, err := s.Block(height); err == nil {
 				size = max(size, catchup.BlockSize(b))
+				reopening.take(b)
 			}
 			last = g
 			s.restPatrol(size)
 		}
+		reopening.finish()
 		for _, id := range s.profiles.indexed() {
 			if s.Err() != nil {
 				return

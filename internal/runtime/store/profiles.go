@@ -319,36 +319,9 @@ func (p *profiles) putPage(page *wire.Page) error {
 	return cmp.Or(err, p.pace())
 }
 
-// opened is the profiles that one block adds to a page, from one cell on.
-type opened struct {
-	first    uint16
-	profiles [][]byte
-}
-
 // commit stores the profiles that a block opens.
 func (p *profiles) commit(b *proof.Block, books *ledger.Books) error {
-	var order []wire.PageID
-	added := map[wire.PageID]*opened{}
-	for s := range b.Slots {
-		for i, bundle := range b.Slots[s].Bundles() {
-			result := &b.Slots[s].Results[i]
-			if result.Skip != ledger.NotSkipped || result.Accounts == books.Of(bundle.ID.Processor).Accounts {
-				continue // nearly always: its processor opens nothing from here to the block's end
-			}
-			result.Each(bundle, func(l *ledger.Logged) {
-				if l.Kind != ledger.Open || l.Outcome != ledger.Posted || len(l.Body) == 0 {
-					return
-				}
-				id := wire.PageID{Book: uint16(bundle.ID.Processor.Book()), Number: l.Opened / ledger.ProfilePage}
-				cell := uint16(l.Opened % ledger.ProfilePage)
-				if added[id] == nil {
-					added[id], order = &opened{first: cell}, append(order, id)
-				}
-				o := added[id]
-				o.profiles = append(append(o.profiles, make([][]byte, int(cell-o.first)-len(o.profiles))...), l.Body)
-			})
-		}
-	}
+	order, added := openedBy(b, books)
 	var err error
 	p.cells.Lock()
 	for _, id := range order {

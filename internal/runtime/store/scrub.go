@@ -137,7 +137,7 @@ func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, 
 		b, err := s.Block(height)
 		if err == nil {
 			s.scrub.read += catchup.BlockSize(b)
-			if err := own.admit(&b.Header, s.blocks.dir.join(g.name())); err != nil {
+			if err := own.admit(b, s.blocks.dir.join(g.name())); err != nil {
 				s.stop(err)
 			} else {
 				_ = s.fail(s.protocol.storing(b)) // e0575b3 left no mark
