@@ -13,8 +13,15 @@ Letting such a key dial in was not built, since a successor that is started earl
 A restored validator has never logged the amendment. In a stall, gateways show it their last seal with the latest amendments. If that verifies, it accepts the sealing roster's keys in the same way, for blocks only.
 The test's second case fails without that. Accepting any key at a peer's address was not built, since a stranger would be sent batches.
 
-**What is left.** With no gateway running, or a survivor that has joined or moved since the backups, it takes the guide's step with an anchor.
+**A survivor that has moved or joined.** Under a roster that has been shown, a validator also dials the new addresses and the newcomers, and asks those for blocks.
 
-**Test.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`.
+**With no gateway.** A validator whose key is refused dials once more, with its last seal and the latest amendments in its certificate: `mesh/introduction.go`.
+The handshake still fails, and the seal then counts as a client's would. Earlier programs ignore it. Letting the stranger in to say so was not built: a certificate needs no new state of a connection, and has its bound already.
 
-**Cost.** A validator that is restarted too early with its new key looks silent to its peers, and not unreachable.
+On real processes with no gateway, the restored validators had the survivor's last block within 4 s, whether it was re-keyed, moved as well or had joined, and whether or not it had been restarted.
+
+**What is left.** It takes the guide's step with an anchor if the survivor has dropped the blocks since the backups, or if the amendments since are too long to show: 12 KiB from a survivor, or 32 KiB from a gateway.
+
+**Tests.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
+
+**Cost.** A validator that is restarted too early with its new key looks silent to its peers, and not unreachable. One whose key is refused makes two handshakes for one.

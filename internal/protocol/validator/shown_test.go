@@ -2,6 +2,7 @@ package validator
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
@@ -124,4 +125,19 @@ func TestAMachineThatWasSetBackDoesNotResumeWithoutAWitness(t *testing.T) {
 		fleet.Commit(idle(fleet, 1))
 	}
 	expected.Require(t, !s.resumes(), "it votes from height %d, of %d that it has sealed", s.state.Height(), fleet.State.Height())
+}
+
+func TestAValidatorThatHasJoinedSinceIsAskedForBlocks(t *testing.T) {
+	later := newFleet(1, 4)
+	v, _, _ := later.Network.Validator(4)
+	joining := &ledger.Amendment{Validators: []ledger.Change{{ID: 4, Validator: v}}}
+	later.Seal(later.Writer(0).Bundle(later.Network.Approve(later.Network.Roster, ledger.KeyOf(1), joining)))
+	for later.State.Head().Header.Roster == later.Network.Roster.Hash {
+		later.Seal()
+	}
+	s := restarted(t, newFleet(1, 4), 3)
+	s.Receive(s.now, wire.Peer{Role: wire.Processor}, &wire.Status{Head: later.State.Head(), Amendments: later.State.Roster().Amendments})
+	s.until("a request to the newcomer", func() bool {
+		return slices.ContainsFunc(s.sent, func(e wire.Envelope) bool { return e.To == wire.ToValidator(4) && wire.Name(e.Message) == "GetBlocks" })
+	})
 }

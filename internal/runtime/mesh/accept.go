@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -64,6 +65,11 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		}
 		return nil, errAbandoned // as are most of those that a thawed validator finds
 	}
+	var certificates [][]byte
+	config.VerifyPeerCertificate = func(offered [][]byte, _ [][]*x509.Certificate) error {
+		certificates = offered
+		return nil
+	}
 	c, err := handshake(s, config, false, func(key keys.Public) error {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -73,6 +79,9 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		}
 		return m.checkShunned(key)
 	})
+	if errors.Is(err, errStranger) {
+		m.hearIntroduction(certificates[0])
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"io"
@@ -35,15 +36,8 @@ var (
 // newTLS returns the settings of both sides. A certificate is only an envelope for a key: TLS proves
 // that the peer holds it, and the sealed state says whose it is.
 func newTLS(network canon.Hash, key keys.Signer, speaks wire.Versions) *tls.Config {
-	// Nobody checks the certificate's own signature, so any key can make it, and an HSM need not be reached for it.
-	private, issuer := tlsSigner{key}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), issuer)
-	if err != nil {
-		panic(fmt.Sprintf("a fixed template and an Ed25519 key always make a certificate: %v", err))
-	}
 	return &tls.Config{
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		Certificates:                envelop(tlsSigner{key}),
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // a stranger would choose the dearest
 		NextProtos:                  protocolNames(network, speaks),
@@ -52,6 +46,17 @@ func newTLS(network canon.Hash, key keys.Signer, speaks wire.Versions) *tls.Conf
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+func envelop(private crypto.Signer, extensions ...pkix.Extension) []tls.Certificate {
+	// Nobody checks the certificate's own signature, so any key can make it, and an HSM need not be reached for it.
+	issuer := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), ExtraExtensions: extensions}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), issuer)
+	if err != nil {
+		panic(fmt.Sprintf("a fixed template and an Ed25519 key always make a certificate: %v", err))
+	}
+	return []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}
 }
 
 // tlsSigner is a key in the form that crypto/tls takes.

@@ -236,7 +236,7 @@ func (n *node) start(loaded func() error) (Core, error) {
 	n.mesh = mesh.New(mesh.Options{
 		Self: n.setup.ID, Key: n.setup.Secrets.Private(), Books: state.Books(), Listener: listener.(*net.TCPListener),
 		Addresses: n.setup.Addresses, Later: trust.Roster, Receive: n.receive, Admit: n.quotas.admit, Tell: n.quotas.tell, Link: n.link, Log: n.log,
-		Outdated: n.stop,
+		Outdated: n.stop, Head: n.introduction, Introduced: n.introduced,
 	})
 	c := validator.Config{
 		Self: n.setup.ID, Identity: n.setup.Secrets.Private(), Voter: n.setup.Secrets.Voter(), Scheme: keys.BLS, Link: n.mesh,

@@ -8,9 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
@@ -78,15 +76,6 @@ func (n *node) foundJournal() (stamp.Journal, error) {
 		j.Sealed = time.Unix(0, last.Header.Time)
 	}
 	return j, err
-}
-
-// findSurvivors lets a validator that is behind take blocks from peers under the keys that a client's last seal shows them to have now.
-func (n *node) findSurvivors(m *wire.Status) {
-	if h := n.feed.latest(); !h.current && m.Head != nil && h.books.Pending.Former(m.Head.Header.Roster) == nil {
-		if sealer := chain.SealerFrom(keys.BLS, h.books.Pending, m.Head, m.Amendments); sealer != nil {
-			n.mesh.Show(sealer)
-		}
-	}
 }
 
 // syncCopy makes a restored folder durable. The programs that copy files do not, and the store syncs only what it writes.

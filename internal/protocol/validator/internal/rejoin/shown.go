@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -33,7 +34,7 @@ type outside struct {
 func (r *Rejoiner) behindOutside() bool {
 	height, by, override := r.anchor.Height, "its anchor", "move its anchors aside"
 	if s := r.shownSeal(); s != nil && s.Header.Height > height {
-		height, by, override = s.Header.Height, "a client", "restart this validator too with --trust-journal"
+		height, by, override = s.Header.Height, "a client or a newer validator", "restart this validator too with --trust-journal"
 	}
 	behind := height > r.env.Log.Height()+1
 	if behind && !r.env.Now.Before(r.nextHello) {
@@ -49,6 +50,14 @@ func (r *Rejoiner) shownSeal() *proof.Sealed {
 		return nil
 	}
 	return r.shown.Sealed
+}
+
+// Later returns the roster of a seal that has been shown, while the validator is not current and its log has not come to that roster. Otherwise it is nil.
+func (r *Rejoiner) Later() *ledger.Roster {
+	if r.current || r.shownSeal() == nil || r.shown.Roster.Hash == r.env.Log.Roster().Hash {
+		return nil
+	}
+	return r.shown.Roster
 }
 
 func (r *Rejoiner) place() (p chain.Place) {
