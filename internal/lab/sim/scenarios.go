@@ -58,6 +58,7 @@ var Scenarios = []Scenario{
 	{"late-forgeries", 0, lasting, lateForgeries},
 	{"hailed", 0, lasting, hailed},
 	{"perjurers", 0, withClerks, perjurers},
+	{"rigged-draw", 0, riggable, riggedDraw},
 	{"off-timetable", 0, longEpochs, offTimetable},
 	{"freezer", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders()[:1], liar{"freezer", freezer}) }},
 	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},
