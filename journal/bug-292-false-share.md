@@ -12,4 +12,10 @@ With many processors that part is small. So a writer also counts the others' ent
 
 **Tests.** `TestLeadersThatStateATinyShareDoNotThrottleAWriter`, and `TestATinyShareIsNotBelievedWhileOthersLogLittle`, which fails without the count.
 
-**Left.** Headers show entries, and not bytes. While others log over a hundred in a block, a liar can still hold a writer to the equal part. To believe more would have writers overbook honest leaders that are full.
+**Beside busy processors.** Headers show entries, and not bytes, so that count proves nothing while others log over a hundred in a block. Members see the bytes.
+A writer that a leader has throttled for half a window asks them with an empty `Submit`, and believes the room that more than f of them state (`send/inquiry.go`, `mempool/usage.go`). An older validator ignores the question.
+`TestATinyShareIsNotBelievedAgainstItsCommitteesWord` and `TestAMemberSaysHowMuchRoomOthersHaveLeft` show the two sides.
+
+**Cost.** A throttled writer asks one committee in each window.
+
+**Left.** A leader that then refuses the bundles is [121](bug-121-a-leader-that-takes-no-bookings.md).

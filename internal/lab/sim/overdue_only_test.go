@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -72,11 +73,17 @@ func TestALeaderThatOrdersTheFewestOverdueBundlesIsReplaced(t *testing.T) {
 	}
 }
 
-// Alarms and reminders carry about 10,000 transfers a second, and three times as many come.
+// Alarms and reminders carry about 25,000 transfers a second.
 func TestALeaderThatTakesNoBookingsCannotSlowItsLane(t *testing.T) {
-	playTimed(t, 1, Shape{Committees: 1, Size: 4}, func(h *timed) {
-		h.payPastALeaderOfAlarms(1, 3000, 100)
-		h.runFor(h.bound(1))
-		expected.Require(t, h.payer.waiting == 0, "%d transfers are unanswered", h.payer.waiting)
-	})
+	for _, rate := range []int{30_000, 60_000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			playTimed(t, 1, Shape{Committees: 1, Size: 4}, func(h *timed) {
+				h.payPastALeaderOfAlarms(1, rate/10, 100)
+				h.runFor(h.bound(1))
+				expected.Require(t, h.payer.waiting == 0, "%d transfers are unanswered", h.payer.waiting)
+				h.requireAnswers(2*h.bound(1), time.Minute)
+			})
+		})
+	}
 }

@@ -20,6 +20,7 @@ const (
 // With a Round, they are for the receiver's slot in that round and no other, and Booking answers. Without one,
 // they are overdue, and go to every member of a committee. Each keeps them until they are sealed, makes sure
 // that its leader has them, and complains if that leader leaves them out.
+// One without any bundle asks a member how much room its committee's batches have lately left for the sender.
 type Submit struct {
 	Round   uint64
 	Bundles []*ledger.Bundle
@@ -41,7 +42,7 @@ func (m *Submit) Heavy() bool {
 }
 
 // Booking tells a writer whether a bundle is in time for the slot that it was submitted for. It is only a hint.
-// With no round, it says that a heavy Submit of overdue bundles has come, and names the first.
+// With no round, it says that a heavy Submit of overdue bundles has come, and names the first. Or it has only a Share, in answer to an empty one.
 type Booking struct {
 	Number, Round uint64
 	Booked        bool

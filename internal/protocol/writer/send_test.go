@@ -341,6 +341,38 @@ func TestATinyShareIsNotBelievedWhileOthersLogLittle(t *testing.T) {
 	}
 }
 
+// Headers show that others log many entries, but not that those are small. One member of four may lie about that too.
+func TestATinyShareIsNotBelievedAgainstItsCommitteesWord(t *testing.T) {
+	for members, believed := range map[ledger.ValidatorID]bool{1: true, 2: false} {
+		w := newWorld(t, testnet.Shape{Committees: 1, Size: 4, Processors: 200})
+		w.spare = map[ledger.ValidatorID]uint32{}
+		for id := range members {
+			w.spare[id] = 128 << 10
+		}
+		w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+			if booking, ok := m.(*wire.Booking); ok && booking.Round != 0 {
+				booking.Share = 1
+			}
+			return m
+		}
+		u, other := w.start(), w.Network.Writer(1, 1)
+		w.pool = append(w.pool, other.Swap)
+		u.commit(pay(1, 1))
+		var results []Result
+		for i := range w.State.Params().Window/2 + 20 {
+			w.pool = append(w.pool, other.Bundle(slices.Repeat([]ledger.Entry{{From: ledger.Account{Processor: 1}, Amount: 1}}, 200)...))
+			if w.run(round); i == 1 {
+				u.submit(pay(2, 1)) // its booking tells the share
+			} else if i == 3 {
+				results = u.submit(payments(3, 20_000)...)
+			}
+		}
+		if throttled := results[len(results)-1].Status == Pending; throttled != believed {
+			t.Errorf("when %d members have seen room, it is throttled: %t", members, throttled)
+		}
+	}
+}
+
 func TestAHurriedSubmissionGoesAheadOfTheQueue(t *testing.T) {
 	w := newWorld(t, testnet.Shape{Committees: 1, Edit: func(g *ledger.Genesis) { g.Quota.BatchWork = 192 << 10 }})
 	u := w.start()

@@ -46,6 +46,8 @@ type world struct {
 	closes map[ledger.ValidatorID]time.Duration
 	// refuses has leaders that book nothing, and say so. Those that are dead say nothing.
 	refuses, dead []ledger.ValidatorID
+	// spare is the room that members say their committee's batches have left.
+	spare map[ledger.ValidatorID]uint32
 	// tamper, if not nil, may change or (by returning nil) drop what a validator sends.
 	tamper func(from ledger.ValidatorID, m wire.Message) wire.Message
 	delay  map[ledger.ValidatorID]time.Duration
@@ -277,7 +279,11 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 			}
 		}
 	case *wire.Submit:
-		w.order(u, id, m)
+		if len(m.Bundles) > 0 {
+			w.order(u, id, m)
+		} else if room := w.spare[id]; room > 0 {
+			w.post(id, u, &wire.Booking{Share: room})
+		}
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	case *wire.Forward:

@@ -36,7 +36,8 @@ type Pool struct {
 	forwarded  int // nonces, since the last seal
 	// sealed has the books after each of the last few blocks, oldest first.
 	sealed []sealedBooks
-	turn   int // the book that is served first in the next batch
+	used   []usage // for a window
+	turn   int     // the book that is served first in the next batch
 
 	seat Seat
 }
@@ -203,6 +204,7 @@ func (p *Pool) Sealed(s *env.Summary) {
 	maps.DeleteFunc(p.booked, func(round uint64, _ *bookings) bool { return round <= s.Block.Header.Round })
 	p.settleWatched(s)
 	p.rememberBooks()
+	p.noteUsage(s)
 	p.settleNonces(s)
 }
 

@@ -12,8 +12,8 @@ import (
 const (
 	// AlarmAfter is how many slots must be sealed without a bundle before a whole committee is told of it.
 	AlarmAfter = 3
-	// mostAlarmed bounds the bytes in one alarm. It is a batch that every leader must be able to send.
-	mostAlarmed = 256 << 10
+	// mostAlarmed bounds the bytes in one alarm, as the processor's quota for a batch does too.
+	mostAlarmed = 1 << 20
 	// An alarm has a copy for each member, so it can fill a narrow link. Alarms get one part in alarmShare of the link's time.
 	alarmShare = 8
 	// slowestLink, in bytes a second, bounds the pause after an alarm, however slowly members answer.
@@ -58,13 +58,30 @@ func (o *Outbox) alarmIfKeptBack() {
 	}
 }
 
+// alarmIfStarved raises the next alarm as soon as the last has been obeyed. The log may be idle, and close no slot for a long time.
+func (o *Outbox) alarmIfStarved() {
+	if len(o.parcels) == 0 || o.parcels[0].alarmed || !o.starved(o.parcels[0]) {
+		return
+	}
+	if s := o.routes.Aim(o.env.Now, o.parcels[0].bundle.ID, 0, o.way.silent, anySlot); s.Round != 0 {
+		o.raiseAlarm(o.parcels[0], s)
+	}
+}
+
+// starved reports whether a bundle's lane has logged only what alarms have carried, since a recent one that was not small.
+func (o *Outbox) starved(f *parcel) bool {
+	lane := o.env.Params.LaneOf(f.bundle.ID, 0)
+	return o.alarm.size >= small && o.alarm.served[lane] == 0 && o.alarmRoom(lane) > 0
+}
+
 func anySlot(Slot) bool { return true }
 
 // raiseAlarm tells a committee of a slot's lane of a bundle, if that is the oldest and overdue. Under overload everything fails, so
-// this is done only a few times in a window.
+// this is done only a few times in a window, unless alarms are all that the lane obeys.
 func (o *Outbox) raiseAlarm(f *parcel, at Slot) {
 	last := &o.alarm
-	lately := last.sealed != 0 && o.routes.sealedRound() < last.sealed+o.env.Params.Window/4 || o.env.Now.Before(last.quietUntil)
+	obeyed := !f.alarmed && o.starved(f)
+	lately := !obeyed && last.sealed != 0 && o.routes.sealedRound() < last.sealed+o.env.Params.Window/4 || o.env.Now.Before(last.quietUntil)
 	lately = lately || o.way.crawls() && o.env.Now.Before(last.crawlUntil)
 	if f != o.parcels[0] || !o.overdue(f) || lately {
 		return
@@ -106,9 +123,9 @@ func (o *Outbox) window() time.Duration {
 }
 
 // overdue reports whether a bundle has failed too often. A slow leader of the seal makes failures few and far between, so
-// half a window of them is enough too.
+// half a window of them is enough too. In a starved lane, one is.
 func (o *Outbox) overdue(f *parcel) bool {
-	return f.failures >= AlarmAfter || o.env.Now.Sub(f.cutAt) > o.window()/2
+	return f.failures >= AlarmAfter || f.failures > 0 && o.starved(f) || o.env.Now.Sub(f.cutAt) > o.window()/2
 }
 
 // alarmRoom returns how many bytes an alarm for a lane may have. At first it has the oldest bundle alone. But a leader could obey
