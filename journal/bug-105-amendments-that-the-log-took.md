@@ -15,4 +15,13 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **What the log cannot judge.** Who has pruned what, and how far a repair has come, are in no block. Two fleets with the same log may differ in both, so a rule of the log must refuse both or neither.
 Refusing both would forbid removing any lost validator that might be an archive. Logging each validator's holdings would be a new feature. So `amend submit` and gateways still make those checks.
 
-**Checked by a model that did not write it.** The argument holds only for today's form of an amendment. Protocol 5 could require validators' signed word that they are complete, or a flag for the risk inside the approved bytes. That is untried.
+**Checked by a model that did not write it.** The argument holds only for today's form of an amendment. Protocol 5 could require validators' signed word that they are complete, or a flag for the risk inside the approved bytes.
+
+Both were worked through, and neither was built:
+
+| Idea | Why it would not close the rest |
+|---|---|
+| A flag for the risk inside the approved bytes | The log cannot tell when to demand it. Demanded always, it says nothing |
+| Validators' signed word, in the entry | It needs new messages, and an override for a fleet whose holders are already lost. It is the roll call's word again, and as stale by the handover |
+
+Every writer that ships is the Go client, which refuses any change of validators without `AcceptAmendmentRisks`. So what remains takes a threshold of approvals, and then an override or a writer of one's own.
