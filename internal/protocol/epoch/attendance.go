@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -52,6 +53,25 @@ func (s *State) Witnessed(fleet proof.Group, votes *proof.Votes) *State {
 		}
 	}
 	return &next
+}
+
+// Lost reports whether a validator is a reserve that draws pass over for dead. One that is back may be too slow for any seal.
+// So it has its SignOfLife hailed in a header, and is then like any reserve that has not signed.
+func (s *State) Lost(id ledger.ValidatorID) bool {
+	return s.signed != nil && int(id) < len(s.missed) && s.missed[id] >= missingAfter && slices.Contains(s.Plan.Reserves, id)
+}
+
+// SignOfLife returns the nonce by which a reserve says that it is back.
+func SignOfLife(id ledger.ValidatorID) ledger.Nonce {
+	return ledger.Nonce(binary.BigEndian.AppendUint16([]byte("a sign of life"), uint16(id)))
+}
+
+func (s *State) noteSignsOfLife(hailed proof.Hailed) {
+	for _, id := range s.Plan.Reserves {
+		if hailed != "" && s.Lost(id) && hailed.Has(SignOfLife(id)) {
+			s.missed[id] = 1
+		}
+	}
 }
 
 // absences, before protocol 5, tells the missing from those who only share a committee with too many of them. A draw that

@@ -3,6 +3,7 @@ package validator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
@@ -23,5 +24,34 @@ func TestAQuietNetworksDrawKnowsOfRecentDeaths(t *testing.T) {
 		if slices.Contains(c.members(0), first) == slices.Contains(c.members(0), second) {
 			t.Errorf("seed %d: the dead sit together", seed)
 		}
+	}
+}
+
+// It is too far away for any seal to have its vote.
+func TestASlowReserveThatIsBackGetsASeat(t *testing.T) {
+	c := newCluster(t, testnet.Shape{Committees: 1, Size: 4, Reserves: 1, EpochRounds: 120, Protocol: ledger.LatestProtocol, Edit: usualRounds})
+	far := c.members(0)[3]
+	c.distance = func(from, to ledger.ValidatorID) time.Duration {
+		if from == far || to == far {
+			return 20 * time.Millisecond
+		}
+		return 0
+	}
+	epochsSeated := func(of int) (seated int) {
+		for range of {
+			now := c.log.Epoch().Plan.Epoch
+			if c.until("the epoch ends", func() bool { return c.log.Epoch().Plan.Epoch > now }); slices.Contains(c.members(0), far) {
+				seated++
+			}
+		}
+		return seated
+	}
+	c.nodes[far].dead = true
+	if epochsSeated(4); epochsSeated(4) > 0 {
+		t.Fatal("it sits while it is dead")
+	}
+	c.nodes[far].dead = false
+	if epochsSeated(3) == 0 {
+		t.Error("it has no seat in three epochs")
 	}
 }
