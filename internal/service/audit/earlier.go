@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
@@ -14,8 +17,12 @@ import (
 
 func earlierOf(export string) string { return resolve(export, maxLinks) + ".before-audit" }
 
-// secondCopy ends the name of a copy while an earlier run has left a longer one.
-const secondCopy = "-2"
+const maxCopies = 16
+
+// numbered returns the name of an export's nth copy. There are several if runs have left different ones.
+func numbered(export string, n int) string {
+	return strings.TrimSuffix(fmt.Sprint(earlierOf(export), "-", n), "-1")
+}
 
 // keepEarlier copies a file that is about to be emptied, and notes where.
 func (o *output) keepEarlier(copies map[string]bool) error {
@@ -23,12 +30,8 @@ func (o *output) keepEarlier(copies map[string]bool) error {
 		return nil
 	}
 	path := o.file.Name()
-	target := earlierOf(path)
-	kept, err := os.Stat(target)
-	if err == nil && kept.Size() >= o.found {
-		target += secondCopy
-	}
-	if err == nil || errors.Is(err, os.ErrNotExist) {
+	target, err := placeForCopy(path)
+	if err == nil {
 		defer os.Remove(target + draftSuffix)
 		if err = copyOver(target+draftSuffix, path); err == nil {
 			err = durable.Rename(target+draftSuffix, target)
@@ -39,6 +42,36 @@ func (o *output) keepEarlier(copies map[string]bool) error {
 		return fmt.Errorf("%s cannot be kept until the audit has succeeded, so move it aside or empty it: %w", path, err)
 	}
 	return nil
+}
+
+// placeForCopy returns the first name that is free, or has only what the export begins with.
+func placeForCopy(export string) (string, error) {
+	for n := 1; n <= maxCopies; n++ {
+		target := numbered(export, n)
+		kept, err := os.Stat(target)
+		if errors.Is(err, os.ErrNotExist) {
+			return target, nil
+		} else if err != nil {
+			return "", err
+		}
+		has, err1 := hashOfStart(target, kept.Size())
+		begins, err2 := hashOfStart(export, kept.Size())
+		if err := cmp.Or(err1, err2); err != nil || has == begins {
+			return target, err
+		}
+	}
+	return "", fmt.Errorf("audits that did not finish have left %d copies, from %s on", maxCopies, earlierOf(export))
+}
+
+func hashOfStart(path string, size int64) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, io.LimitReader(file, size))
+	return string(hash.Sum(nil)), err
 }
 
 func copyOver(to, from string) error {
@@ -59,7 +92,8 @@ func copyOver(to, from string) error {
 // back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
 func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures error) {
 	for _, path := range o.Files.growing() {
-		for _, earlier := range []string{earlierOf(path), earlierOf(path) + secondCopy} {
+		for n := 1; n <= maxCopies; n++ {
+			earlier := numbered(path, n)
 			kept, err := os.Stat(earlier)
 			if path == "" || err != nil {
 				continue

@@ -58,3 +58,20 @@ func TestAnAuditThatFailsPutsBackNoOtherRunsCopy(t *testing.T) {
 		t.Errorf("the export or the older copy has changed, after %v", err)
 	}
 }
+
+func TestAuditsThatFailLaterLoseNoShorterExport(t *testing.T) {
+	o := options(history(testnet.Shape{}, 10))
+	o.Files, o.Sources = filesIn(t.TempDir()), []Source{breaking{o.Sources[0]}}
+	const only = "another log"
+	if err := os.WriteFile(o.Files.History, []byte(only), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for try := range 3 {
+		if _, err := Run(t.Context(), o); err == nil || read(t, earlierOf(o.Files.History)) != only {
+			t.Fatalf("run %d has replaced the copy, and says %v", try+1, err)
+		}
+	}
+	if _, err := os.Stat(numbered(o.Files.History, 3)); err == nil {
+		t.Error("one failure's output is kept twice")
+	}
+}
