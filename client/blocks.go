@@ -21,6 +21,7 @@ type blocks struct {
 	bytes      int
 	now        int64 // the latest header's time
 	roster     *ledger.Roster
+	moments    moments
 }
 
 type block struct {
@@ -44,6 +45,7 @@ func (bs *blocks) search(position uint64) (index int, isLast bool) {
 func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster) (cutter *proof.Cutter) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
+	bs.moments.note(&u.Header)
 	bs.now, bs.roster = max(bs.now, u.Header.Time), roster
 	if len(u.Slots)+len(u.Salts) > 0 {
 		i, kept := bs.search(u.Header.Position)

@@ -24,7 +24,7 @@ func (f *foreign) search(position uint64) (index int, isLast bool) {
 }
 
 func (f *foreign) add(block writer.Foreign) {
-	const blockWords = 5
+	const blockWords = 6
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.words >= maxForeignWords {

@@ -522,3 +522,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [133: protocol 3 shows others' data (open)](bug-133-others-data-can-be-read.md)
 - [134: an idle network fills its disk (open)](bug-134-an-idle-network-grows.md)
 - [490: a test took a header's identifier for a return's](bug-490-a-test-took-a-header-for-a-return.md)
+- [491: a slow reserve that had been down never sat again](bug-491-a-slow-reserve-stayed-out.md)
+- [492: settlement came from the flows of an abandoned log](bug-492-settlement-from-an-abandoned-log.md)
+- [493: a second failed audit destroyed the kept export](bug-493-a-second-failed-audit.md)
+- [540: a validator with no sound checkpoint said `complete`](bug-540-complete-without-a-checkpoint.md)

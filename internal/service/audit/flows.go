@@ -83,6 +83,8 @@ type Flows struct {
 	// Position and Time are those of the file's last block.
 	Position uint64
 	Time     time.Time
+	// Logged is when Position was logged, which tells one log from another. It is zero if the file has no entry.
+	Logged time.Time
 }
 
 // ErrBeforeFlows refuses a period that begins before a file of flows does, since its audit started at a checkpoint.
@@ -128,10 +130,15 @@ func ReadFlows(path string, since, before time.Time) (*Flows, error) {
 			*sum = sum.Minus(earlier)
 		})
 	}
+	logged := f.last(func(r *flowRecord) bool { return r.previous < latest.position })
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &Flows{*n.settlement(), latest.network, latest.position, time.Unix(0, latest.time).UTC()}, nil
+	flows := &Flows{Settlement: *n.settlement(), Network: latest.network, Position: latest.position, Time: time.Unix(0, latest.time).UTC()}
+	if logged != nil {
+		flows.Logged = time.Unix(0, logged.time)
+	}
+	return flows, nil
 }
 
 // flowsFile reads a file of flows up to one size. After an error it has no records.

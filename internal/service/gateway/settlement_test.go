@@ -1,8 +1,11 @@
 package gateway_test
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/csv"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -85,6 +88,24 @@ func (d day) trade(t *testing.T, random *rand.Rand) (last api.Result) {
 	return pay(t, d.callers[0], transfer(random.Uint64(), "0:0", "2:0", 1))[0]
 }
 
+// delayFlows makes a file of flows that of another log, in which each block came a nanosecond later.
+func delayFlows(t *testing.T, path string) {
+	const timeAt = 32 + 8 // after the network and the height
+	text, err := os.ReadFile(path)
+	must(t, err)
+	lines := strings.Split(string(text), "\n")
+	for i := 1; i < len(lines)-1; i++ {
+		record, err := base64.StdEncoding.DecodeString(lines[i])
+		must(t, err)
+		record = record[:len(record)-crc32.Size]
+		binary.BigEndian.PutUint64(record[timeAt:], binary.BigEndian.Uint64(record[timeAt:])+1)
+		lines[i] = base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(record, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli))))
+	}
+	must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
+	_, err = audit.ReadFlows(path, time.Time{}, time.Time{})
+	must(t, err)
+}
+
 func (d day) testReports(t *testing.T) {
 	random, dir := rand.New(rand.NewPCG(1, 2)), t.TempDir()
 	from, to, last := d.trade(t, random).Time.Format(time.RFC3339Nano), d.trade(t, random).Time.Format(time.RFC3339Nano), d.trade(t, random)
@@ -115,6 +136,8 @@ func (d day) testReports(t *testing.T) {
 	refused(t, authority, "GET", "/v1/settlement?wait=100ms&to="+later, nil, api.Unavailable, "")
 	given := read[api.Health](t, authority, "/v1/status").Position
 	want(t, "whether its position goes back", read[api.Settlement](t, authority, "/v1/settlement?from=%s&to=%s", from, to).Position < given, false)
+	delayFlows(t, flows)
+	refused(t, authority, "GET", fmt.Sprintf("/v1/settlement?from=%s&to=%s", from, to), nil, api.Unavailable, "")
 
 	const low = 60_000
 	for p, c := range d.callers {

@@ -18,6 +18,8 @@ import (
 // rereadEvery is how often a call that waits for the audit looks at its file.
 const rereadEvery = 250 * time.Millisecond
 
+var errAnotherLog = errors.New("the flows are of another log than the validators have")
+
 // Settlement answers the clearing authority with everyone's net positions. Validators show others' payments only to an auditor,
 // so these come from the flows that an audit writes.
 func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.Answer[api.Settlement], error) {
@@ -29,7 +31,7 @@ func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.
 		return nil, p
 	}
 	for least := uint64(math.MaxUint64); ; { // a period that is final needs no news of the log
-		flows, err := s.readFlows(period, least)
+		flows, err := s.readFlows(ctx, period, least)
 		if err == nil {
 			shown := SettlementOf(flows)
 			if flows.Closed { // its sums hold at every later position
@@ -38,6 +40,8 @@ func (s *Service) Settlement(ctx context.Context, in *netPositionsInput) (*call.
 			return &call.Answer[api.Settlement]{Body: shown}, err
 		} else if errors.Is(err, audit.ErrBeforeFlows) {
 			return nil, api.Problemf(api.BeyondHorizon, "%v", err).At("from")
+		} else if errors.Is(err, errAnotherLog) {
+			return nil, api.Problemf(api.Unavailable, "%v; move %s and its audit's state aside, and start that audit again", err, s.FlowsFile)
 		}
 		if least == math.MaxUint64 && s.CatchUp(ctx) == nil {
 			least = max(s.Client.Progress().Position, s.Least(in.Floor))
@@ -59,8 +63,8 @@ func (s *Service) latest(ctx context.Context, floor call.Floor, reached uint64) 
 	return max(totals.Position, reached), err
 }
 
-// readFlows fails unless the file has all of a period that may be over, and is current for any other.
-func (s *Service) readFlows(period view.Period, least uint64) (*audit.Flows, error) {
+// readFlows fails unless the file is of this log, has all of a period that may be over, and is current for any other.
+func (s *Service) readFlows(ctx context.Context, period view.Period, least uint64) (*audit.Flows, error) {
 	flows, err := audit.ReadFlows(s.FlowsFile, call.TimeOf(period.Since), call.TimeOf(period.Before))
 	if err != nil {
 		return nil, err
@@ -70,9 +74,23 @@ func (s *Service) readFlows(period view.Period, least uint64) (*audit.Flows, err
 	now, known := s.Client.LogTime()
 	isOpen := known && (period.Before == 0 || period.Before > now.UnixNano())
 	if flows.Closed || isOpen && flows.Position >= least && now.Sub(flows.Time) <= s.MaxLag() {
-		return flows, nil
+		return flows, s.checkLogOf(ctx, flows)
 	}
 	return nil, fmt.Errorf("the flows reach only to position %d, at %s", flows.Position, flows.Time.Format(time.RFC3339))
+}
+
+// checkLogOf refuses the flows of a log that the scheme has given up.
+func (s *Service) checkLogOf(ctx context.Context, flows *audit.Flows) error {
+	if flows.Logged.IsZero() {
+		return nil
+	}
+	same, err := s.Client.LoggedAt(ctx, flows.Position, flows.Logged)
+	if err != nil {
+		return fmt.Errorf("the flows cannot be compared with the log: %w", err)
+	} else if !same {
+		return errAnotherLog
+	}
+	return nil
 }
 
 // SettlementOf shows an audit's sums.

@@ -6,6 +6,7 @@ import "slices"
 type Foreign struct {
 	After, Through uint64
 	Except         []uint64 // ascending
+	Time           int64    // the block's
 }
 
 // Has reports whether a position is one of them.
