@@ -11,8 +11,8 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Fix.** Every command that makes a key reports through one function. If the result cannot be printed, it goes to standard error with the flags for a safe repeat.
 If that fails too, the exit code is that of the entries. `token add` takes back a token that it could not print. `pay`, `amend submit` and messages of ISO 20022 are safe to repeat as they are.
 
-**Weighed, and not done.** Printing the key before sending would also cover a command that is killed, or is pending with neither output working. But it adds a line for every script that reads both outputs together. Those cases need `--key`.
+**A killed command** still told nothing, since the key came only with the result. A command that has made a key now gives the flags for a repeat on standard error, before it sends anything.
 
-**Tests.** `TestACommandThatCannotPrintHidesNoKeyThatItPaid` and `TestATokenThatCouldNotBePrintedCanBeAddedAgain`. Both were seen to fail without the fix.
+**Tests.** `TestACommandThatCannotPrintHidesNoKeyThatItPaid`, `TestACommandThatIsKilledHasToldItsKeys` and `TestATokenThatCouldNotBePrintedCanBeAddedAgain`. Each was seen to fail without its fix.
 
-**Cost.** With neither output working, exit code 0 comes with no text.
+**Cost.** With neither output working, exit code 0 comes with no text. A script that gives no `--key`, and reads both outputs together, gets one more line.

@@ -18,5 +18,9 @@ That held up the outbox's other rows. Its relay asks the others by itself, so it
 **What failed.** At first a standby's `pending` replaced the first gateway's results, and one doubted row stopped a whole file. Results are now merged, and `pay` asks about forgotten rows last.
 `TestAStandbyTakesBackNoResult` and `TestAForgottenRowWaitsForTheStandbyAndHoldsUpNoOther` were seen to fail before that.
 
-**Tried again.** A silent standby's error hid the first gateway's `undated_key`, which is now told too. Two finds are open. After a failover, one old key is kept `pending` and holds the window of `pay`, so most rows stay unsent.
-And TypeScript asks only the second gateway about a forgotten key, so a silent one hides a healthy third.
+**Tried again.** A silent standby's error hid the first gateway's `undated_key`, which is now told too.
+
+**After a failover,** one old key was kept `pending` and held the window of `pay`, so most rows stayed unsent. The first pass now takes `forgotten` from any gateway, and only notes that another may have a copy.
+Such rows are asked about last of all, and stay `pending` while that gateway is down. `TestAForgottenRowHoldsUpNoOtherAfterAFailover` was seen to fail before.
+
+**TypeScript** asked only the second gateway about a forgotten key, so a silent one hid a healthy third. They now take turns. A test in `sdk/typescript/test/gateway.test.ts` was seen to fail before.

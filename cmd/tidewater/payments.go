@@ -8,7 +8,10 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -45,6 +48,13 @@ type gatewayFlags struct {
 
 	ClientCert string `and:"client" env:"TIDEWATER_CLIENT_CERT" placeholder:"FILE" help:"Your PEM certificate chain, for a gateway that has mutual TLS."`
 	ClientKey  string `and:"client" env:"TIDEWATER_CLIENT_KEY" placeholder:"FILE" help:"That certificate's PEM key."`
+
+	madeKeys bool // that only this process knows
+}
+
+func (f *gatewayFlags) newKey() ledger.Key {
+	f.madeKeys = true
+	return client.NewKey()
 }
 
 func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
@@ -134,6 +144,10 @@ func (f *gatewayFlags) post(ctx context.Context, p ledger.ProcessorID, path, ret
 }
 
 func (f *gatewayFlags) postTo(ctx context.Context, caller *api.Caller, path, retry string, request, answer any) error {
+	if f.madeKeys { // not through the queue of logs, which a kill would lose
+		signal.Ignore(syscall.SIGPIPE)
+		fmt.Fprintf(os.Stderr, "if no result follows, repeat the command with %s\n", retry)
+	}
 	err := caller.Post(ctx, path+"?wait="+f.Wait.String(), request, answer)
 	var problem *api.Problem
 	if err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError) {
@@ -152,7 +166,7 @@ type submitFlags struct {
 
 func (f *submitFlags) key() ledger.Key {
 	if f.Key == nil {
-		f.Key = new(client.NewKey())
+		f.Key = new(f.newKey())
 	}
 	return *f.Key
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -77,5 +78,23 @@ func TestATokenThatCouldNotBePrintedCanBeAddedAgain(t *testing.T) {
 			t.Error("it succeeds with no token printed")
 		}
 		Run(t, words...).Must(t)
+	}
+}
+
+func TestACommandThatIsKilledHasToldItsKeys(t *testing.T) {
+	for _, words := range []string{"issue 0:1 5", "chain 0:1 1:1 5 0:2 1:2 5", "rotate-key"} {
+		ctx, kill := context.WithCancel(t.Context())
+		sent := make(chan string, 1)
+		gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			sent <- strings.Join(regexp.MustCompile(`[0-9a-f-]{36}`).FindAllString(string(body), -1), ",")
+			kill()
+			<-r.Context().Done()
+		}))
+		said, _ := exec.CommandContext(ctx, Binary(t), append(strings.Fields(words), "--url", gateway.URL, "--token", "any")...).CombinedOutput()
+		gateway.Close()
+		if kill(); len(sent) == 0 || !strings.Contains(string(said), <-sent) {
+			t.Errorf("%s said only %q", words, said)
+		}
 	}
 }

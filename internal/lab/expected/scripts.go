@@ -36,7 +36,6 @@ var Scripts = []Script{
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
 	{Bug: 416, Path: "iso/rejected-answer-settles.py"},
 	{Bug: 416, Path: "iso/short-pause-passes-a-fence.py"},
-	{Bug: 420, Path: "failover/old-row-stops-a-payroll-after-failover.py"},
 	{Bug: 304, Path: "iso/revoked-token-still-pays.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }

@@ -124,11 +124,17 @@ func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, 
 		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
 	}
 	var answer api.Results
-	submit := c.Offer
+	var err error
+	path, body, elsewhere := "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, false
 	if f.confirming {
-		submit = c.Submit
+		err = c.Submit(ctx, path, body, &answer, again)
+	} else {
+		elsewhere, err = c.Offer(ctx, path, body, &answer)
 	}
-	if err := submit(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer, again); err != nil {
+	for i := range rows {
+		rows[i].copied = rows[i].copied || again || elsewhere
+	}
+	if err != nil {
 		return err
 	}
 	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r Row) bool { return result.Key == r.Key }) {

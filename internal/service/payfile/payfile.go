@@ -26,6 +26,7 @@ type Row struct {
 	// An account that is routed is that of today's directory, and an earlier run may have paid by another.
 	fromRouted, toRouted bool
 	held                 bool // until its payee answers
+	copied               bool // this run may have left it at more than one gateway
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64
@@ -82,20 +83,25 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 	return err
 }
 
-// doubtForgotten takes back the results that need every gateway's word.
-func (f *File) doubtForgotten() (doubted []span) {
+// doubtForgotten takes back the results that need every gateway's word. Rows that a stopped gateway may have passed on come last,
+// since they stay pending until it is back.
+func (f *File) doubtForgotten() []span {
+	var plain, copied []span
 	for i := range f.Rows {
-		if f.Rows[i].Status != api.Forgotten {
+		row, spans := &f.Rows[i], &plain
+		if row.Status != api.Forgotten {
 			continue
 		}
-		f.Rows[i].Status = ""
-		f.answered.Add(-1)
-		if len(doubted) == 0 || doubted[len(doubted)-1].end != i {
-			doubted = append(doubted, span{i, i})
+		if row.Status = ""; row.copied {
+			row.Status, spans = api.Pending, &copied
 		}
-		doubted[len(doubted)-1].end++
+		f.answered.Add(-1)
+		if len(*spans) == 0 || (*spans)[len(*spans)-1].end != i {
+			*spans = append(*spans, span{i, i})
+		}
+		(*spans)[len(*spans)-1].end++
 	}
-	return doubted
+	return append(plain, copied...)
 }
 
 // begin learns where the log stands, since a key's result does not say whether this run has logged it.

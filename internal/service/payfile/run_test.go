@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -320,4 +323,23 @@ func TestAForgottenRowWaitsForTheStandbyAndHoldsUpNoOther(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAForgottenRowHoldsUpNoOtherAfterAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, file := world{unlogged: map[string]api.Status{"first": api.Forgotten, "standby": api.Forgotten}}, table(t, 2000)
+		var killed atomic.Bool
+		w.fault = func(r *http.Request) error {
+			switch {
+			case r.URL.Host != "first" || r.URL.Path != "/v1/transfers":
+				return nil
+			case killed.Swap(true):
+				return &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			return io.ErrUnexpectedEOF
+		}
+		if s, err := w.pay(t, file); s.Posted != 1999 || file.Rows[0].Status != api.Pending {
+			t.Errorf("the row that the first gateway took is %s, and the summary %+v, with %v", file.Rows[0].Status, s, err)
+		}
+	})
 }

@@ -409,6 +409,13 @@ test("a forgotten key is asked of a standby, which may hold an earlier call's co
   assert.deepEqual(await first.connect({ url: [first.url, standby.url] }).pay(transfer("1")), committed("1", 7));
 });
 
+test("a standby that gives no answer hides no other from a forgotten key", async (t) => {
+  const first = await serve(t, results({ key: "1", status: "forgotten" }));
+  const [broken, healthy] = [await serve(t, hangUp), await serve(t, results(committed("1", 7)))];
+  const gateway = first.connect({ url: [first.url, broken.url, healthy.url], timeoutMs: 30_000 });
+  assert.deepEqual(await gateway.pay(transfer("1")), committed("1", 7));
+});
+
 /** A fetch for which nothing listens at a URL while `stopped` says so. */
 function without(url: string, stopped = () => true): typeof fetch {
   const refused = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });

@@ -80,18 +80,19 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 // That may be of any earlier call, by any program. So such a key stays pending until every gateway has forgotten it, or does not run.
 // Set arrived if a copy was sent just now: a gateway may have passed that on before it ended.
 func (c *Caller) Submit(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
-	return c.submit(ctx, path, request, answer, arrived, true)
+	_, err := c.submit(ctx, path, request, answer, arrived, true)
+	return err
 }
 
-// Offer is Submit, but waits for no other gateway unless a copy was sent just now. Whatever is forgotten must then be submitted.
-func (c *Caller) Offer(ctx context.Context, path string, request any, answer *Results, arrived bool) error {
-	return c.submit(ctx, path, request, answer, arrived, false)
+// Offer is Submit, but takes one gateway's word that a key is forgotten. Such a key must then be submitted, with the arrived that is returned.
+func (c *Caller) Offer(ctx context.Context, path string, request any, answer *Results) (arrived bool, err error) {
+	return c.submit(ctx, path, request, answer, false, false)
 }
 
-func (c *Caller) submit(ctx context.Context, path string, request any, answer *Results, arrived, askAll bool) error {
+func (c *Caller) submit(ctx context.Context, path string, request any, answer *Results, arrived, askAll bool) (elsewhere bool, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var said [][]Result // by each gateway that has answered
 	absent := 0
@@ -118,13 +119,13 @@ func (c *Caller) submit(ctx context.Context, path string, request any, answer *R
 				doubted = doubted || latest.Results[i].Status != Committed && slices.ContainsFunc(said, func(all []Result) bool { return all[i].Status == Forgotten })
 			}
 		}
-		if askAll = askAll || arrived || len(said) > 1; latest.Behind || doubted && askAll {
+		if latest.Behind || doubted && askAll {
 			return errBehind
 		}
 		return nil
 	})
 	if len(said) == 0 {
-		return err
+		return arrived, err
 	}
 	if arrived {
 		absent = 0
@@ -138,7 +139,7 @@ func (c *Caller) submit(ctx context.Context, path string, request any, answer *R
 			}
 		}
 	}
-	return nil // at worst pending results, which no other gateway bettered
+	return arrived || len(said) > 1, nil // at worst pending results, which no other gateway bettered
 }
 
 // bestOf returns what any gateway knows of an entry that is pending or forgotten at one.
