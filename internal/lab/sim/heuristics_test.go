@@ -120,6 +120,7 @@ func TestEachTimeoutEarnsItsPlace(t *testing.T) {
 		{"no complaints of the seal", "frozen seal leader", func(t *timing) { t.Seal = 3 * time.Second }},
 		{"no skipping of successors", "deaf seal leaders", func(t *timing) { t.Skip = 5 * time.Second }},
 		{"no going round aggregators", "frozen operators", func(t *timing) { t.Aggregator = 2 * time.Second }},
+		{"hardly any time for aggregators", "healthy", func(t *timing) { t.Aggregator = 5 * ms }},
 		{"no fetching", "withholding liars", func(t *timing) { t.Fetch = 2 * time.Second }},
 		{"no resuming", "blackout", func(t *timing) { t.Resume = 20 * time.Second }},
 	} {

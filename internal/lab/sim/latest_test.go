@@ -29,3 +29,13 @@ func TestNoReadIsForgedUnderTheLatestProtocol(t *testing.T) {
 	summary := sweep(t, *seeds/10, under(ledger.LatestProtocol, only(t, "forged-reads")))
 	requireReached(t, summary, "forged Update", "forged Updates", "forged Part", "forged Chunk", "writer: false_answer", "answer to balances")
 }
+
+// requirePassedThenAndNow runs a chosen seed under the first protocol and the latest. Its number would otherwise fix it to one for good.
+func requirePassedThenAndNow(t *testing.T, scenario string, seed uint64) {
+	t.Helper()
+	for _, protocol := range []ledger.Protocol{ledger.FirstProtocol, ledger.LatestProtocol} {
+		if r := Run(seed, under(protocol, only(t, scenario))(seed), Options{}); r.Failure != "" {
+			t.Errorf("beginning with protocol %d: %s", protocol, r.Failure)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -126,10 +127,23 @@ func TestOldPlotsDoNoHarm(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if o := plot.Play(Options{}); o.Failure != "" || o.CutShort {
-				t.Errorf("%s\n%v", o.Failure, plot)
+			for _, plot.Shape.Protocol = range []ledger.Protocol{plot.Shape.Protocol, ledger.LatestProtocol} {
+				if o := plot.Play(Options{}); o.Failure != "" || o.CutShort {
+					t.Errorf("%s\n%v", o.Failure, plot)
+				}
 			}
 		})
+	}
+}
+
+// The search itself draws no such edit.
+func TestALeaderWhoseHeadersHaveAFalseVersionIsReplaced(t *testing.T) {
+	for protocol, edit := range map[ledger.Protocol]string{ledger.Protocol4: "one more", ledger.Protocol5: "one less"} {
+		plot := smallPlot(Move{Verb: Alter, Kind: "Draft", Edits: []Edit{{"Header.Version", edit}}})
+		plot.Shape.Protocol = protocol
+		if o := plot.Play(Options{}); o.Failure != "" || o.Events["seal_view"] == 0 {
+			t.Errorf("under protocol %d: %q, with events %v", protocol, o.Failure, o.Events)
+		}
 	}
 }
 

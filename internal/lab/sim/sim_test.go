@@ -93,7 +93,7 @@ func TestRareScenarios(t *testing.T) {
 	for _, name := range []string{"bls", "thirty", "thirty-shards", "stuffers", "overreachers", "slow", "slow-censors", "slow-healthy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requirePassed(t, Run(1, named(t, name), Options{}))
+			requirePassedThenAndNow(t, name, 1)
 		})
 	}
 }
@@ -197,7 +197,7 @@ func TestRegressions(t *testing.T) {
 		}
 		t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 			t.Parallel()
-			requirePassed(t, Run(seed, named(t, name), Options{}))
+			requirePassedThenAndNow(t, name, seed)
 		})
 	}
 }

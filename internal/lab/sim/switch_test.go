@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,10 +13,23 @@ func TestTheProtocolSwitchesAmongFaultsAndLiars(t *testing.T) {
 	requireReached(t, sweep(t, *seeds/20, only(t, "switch")), "protocol switched in the storm", "header of another protocol", "header_refused")
 }
 
+func fromEachOlderProtocol(t *testing.T, test func(*testing.T, ledger.Protocol)) {
+	for from := ledger.FirstProtocol; from < ledger.LatestProtocol; from++ {
+		t.Run(fmt.Sprint("from ", from), func(t *testing.T) {
+			t.Parallel()
+			test(t, from)
+		})
+	}
+}
+
 func TestAPowerLossAtEveryWriteOfTheSwitch(t *testing.T) {
+	fromEachOlderProtocol(t, losePowerInASwitch)
+}
+
+func losePowerInASwitch(t *testing.T, from ledger.Protocol) {
 	four := func(random *rand.Rand) Shape {
 		shape := briefStorm(random)
-		shape.Committees, shape.Size, shape.Reserves = 1, 4, 0
+		shape.Committees, shape.Size, shape.Reserves, shape.Protocol = 1, 4, 0, from
 		return shape
 	}
 	for name, blackout := range map[string]bool{"of one": false, "of all": true} {
@@ -37,11 +52,13 @@ func TestAPowerLossAtEveryWriteOfTheSwitch(t *testing.T) {
 	}
 }
 
+func TestNoTransferWaitsTwoSecondsInAnUpgrade(t *testing.T) { fromEachOlderProtocol(t, upgradeInTurn) }
+
 // Each validator is restarted in turn, as if with a new program. Then one crashes, and the protocol is switched without it.
-func TestNoTransferWaitsTwoSecondsInAnUpgrade(t *testing.T) {
+func upgradeInTurn(t *testing.T, from ledger.Protocol) {
 	const turn, down = 4 * time.Second, 500 * ms
 	shape := func(*rand.Rand) Shape {
-		return Shape{Committees: 2, Size: 4, Window: 48, EpochRounds: 60, Storm: 11 * turn}
+		return Shape{Committees: 2, Size: 4, Window: 48, EpochRounds: 60, Storm: 11 * turn, Protocol: from}
 	}
 	upgrade := Scenario{Name: "upgrade", shape: shape, plot: func(w *world) {
 		for i, m := range w.machines {

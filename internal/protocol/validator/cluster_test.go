@@ -68,19 +68,11 @@ func newCluster(t *testing.T, shape testnet.Shape, clocks ...time.Duration) *clu
 	}
 	c.timing = DefaultTiming(c.params.Round)
 	for _, id := range n.Roster.Fleet {
-		config := Config{
-			Self:     id,
-			Identity: n.Identities[id],
-			Voter:    n.Voters[id],
-			Scheme:   n.Scheme,
-			Timing:   c.timing,
-			Nonce:    ledger.Nonce{1, byte(id)},
-		}
 		v := &node{}
 		if len(clocks) > 0 {
 			v.clock = clocks[int(id)%len(clocks)]
 		}
-		v.Validator = New(c.now.Add(v.clock), config, chain.New(n.Roster, n.Scheme), wal.Live{Floor: &wal.Floor{}})
+		v.Validator = New(c.now.Add(v.clock), c.config(id, 1), chain.New(n.Roster, n.Scheme), wal.Live{Floor: &wal.Floor{}})
 		c.nodes = append(c.nodes, v)
 	}
 	c.until("every validator votes", func() bool {
@@ -90,6 +82,12 @@ func newCluster(t *testing.T, shape testnet.Shape, clocks ...time.Duration) *clu
 	c.commit(c.writer.Swap)
 	clear(c.events)
 	return c
+}
+
+// config is that of a validator's first start, or of a later one.
+func (c *cluster) config(id ledger.ValidatorID, start byte) Config {
+	n := c.network
+	return Config{Self: id, Identity: n.Identities[id], Voter: n.Voters[id], Scheme: n.Scheme, Timing: c.timing, Nonce: ledger.Nonce{start, byte(id)}}
 }
 
 // advance moves to the next arrival or deadline, but not beyond a limit.

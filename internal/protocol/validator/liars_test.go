@@ -219,6 +219,9 @@ func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
 	if checks := s.checks.claims - len(otherViews); !summed || checks > 1 {
 		t.Errorf("ten members' complaints were passed on: %t, for %d checks", summed, checks)
 	}
+	if most := int(10 * (s.timing().Aggregator / 2) / s.env.Timing.Summon()); len(otherViews) > most {
+		t.Errorf("it answered %d further callers, in the time for %d", len(otherViews), most)
+	}
 }
 
 // An aggregator that keeps the seal's messages from its row, and sends only the liars' votes, leaves the

@@ -1,6 +1,13 @@
 package validator
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 func TestAnOperatorsWordMakesUpForOneLostBlock(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -13,4 +20,30 @@ func TestAnOperatorsWordMakesUpForOneLostBlock(t *testing.T) {
 			t.Errorf("%s: it resumed: %t", name, !c.resumes)
 		}
 	}
+}
+
+// One of four is dead. Another has lost a block that only it held, and without it there is no quorum.
+func TestAStallEndsWithoutALostLastBlock(t *testing.T) {
+	c := newCluster(t, testnet.Shape{Committees: 1, Size: 4})
+	c.commit(c.payment())
+	lost := c.head().Header
+	c.blocks, c.sealedAt, c.mail = c.blocks[:lost.Height-1], c.sealedAt[:lost.Height-1], nil
+	replayed := func() *chain.State {
+		state := chain.New(c.network.Roster, c.network.Scheme)
+		for _, block := range c.blocks {
+			if _, err := state.Replay(block); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return state
+	}
+	c.log, c.nodes[0].dead = replayed(), true
+	for id, v := range c.nodes {
+		config, disk := c.config(ledger.ValidatorID(id), 2), wal.Live{Floor: &wal.Floor{}, Height: lost.Height - 1}
+		if id == 1 {
+			config.TrustJournal, disk.Height = true, lost.Height
+		}
+		v.Validator, v.wakeAt = New(c.now, config, replayed(), disk), c.now
+	}
+	c.until("the log goes on", func() bool { return c.log.Height() > lost.Height })
 }

@@ -27,7 +27,8 @@ func TestAReplayAsksEachSilentSourceOnlyOnce(t *testing.T) {
 			return m
 		case !slices.Contains(silent, from):
 			return &wire.Blocks{Request: answer.Request, Height: answer.Height, Blocks: answer.Blocks[:min(len(answer.Blocks), 1)]}
-		case to == id && len(r.members[id].blocks) > 0:
+		case to != id && len(answer.Blocks) == 0: // one that lacks nothing polls peers at random
+		case len(r.members[id].blocks) > 0:
 			unanswered++
 		}
 		return nil

@@ -1,10 +1,12 @@
 package validator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -199,4 +201,24 @@ func TestACommitteesLeaderThatMissesASlotStaysOnlyIfItIsThere(t *testing.T) {
 			t.Errorf("%s: the member complains: %t", name, s.voted(proof.Complaint))
 		}
 	}
+}
+
+// Nearer successors may all be dead or deaf, so a place in the order must delay a caller's turn and never cancel it.
+func TestEverySuccessorCanGetAComplaint(t *testing.T) {
+	for turn := 1; turn < len(bystander(t).plan().Succession); turn++ {
+		s, view := bystander(t), uint32(turn)*proof.SealViews
+		if s.plan().SealLeader(view) != s.config.Self {
+			s.hear(s.call(s.complaint(view)))
+			s.until(fmt.Sprint("it answers successor ", turn), func() bool { return s.answered(view) })
+		}
+	}
+}
+
+func TestARefutedLeaderGetsAComplaintAtOnce(t *testing.T) {
+	s, block := voter(t, testnet.Content{})
+	spoilt := *block
+	spoilt.Header.Position++
+	s.hear(s.draft(&spoilt))
+	s.run(0)
+	expected.Require(t, s.complains(), "the voter waits for nearer successors to call")
 }

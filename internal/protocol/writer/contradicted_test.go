@@ -75,3 +75,18 @@ func TestAStoredLogThatIsOlderThanTheHorizonIsComparedToo(t *testing.T) {
 		t.Error("the index was changed")
 	}
 }
+
+// Such a cursor names a true header, so it shows no second log.
+func TestAFeedWithAnotherProcessorsCursorStartsAgain(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	first := w.start(feedFrom(Cursor{}))
+	first.commit(pay(1, 1))
+	w.stop(first)
+	foreign := first.news[len(first.news)-1].Cursor
+	foreign.Tip = Cursor{}.Tip
+	u := w.start(feedFrom(foreign))
+	u.reach(Standby)
+	if u.events["feed_restarted"] != 1 || uint64(len(u.news)) != u.Progress().Height || u.news[0].Cursor.Height != 1 {
+		t.Errorf("it had %d of %d blocks, and the events %v", len(u.news), u.Progress().Height, u.events)
+	}
+}

@@ -32,7 +32,9 @@ func TestAnAnchorThatIsDatedAheadIsRenewedAndNotLost(t *testing.T) {
 	})
 }
 
-func TestAnAnchorNeverGoesBack(t *testing.T) {
+func TestAnAnchorNeverGoesBack(t *testing.T) { synctest.Test(t, anchorNeverGoesBack) }
+
+func anchorNeverGoesBack(t *testing.T) {
 	roster, now := testnet.New(testnet.Shape{Committees: 1}).Roster, time.Now().Truncate(time.Second)
 	path := filepath.Join(t.TempDir(), "roster.json")
 	if err := os.WriteFile(path, []byte("damaged"), 0o600); err != nil {
@@ -46,6 +48,13 @@ func TestAnAnchorNeverGoesBack(t *testing.T) {
 		if err != nil || got.AsOf.Sub(now) != hours.want*time.Hour {
 			t.Errorf("after keeping hour %d, the file is as of %v: %v", hours.kept, got.AsOf.Sub(now), err)
 		}
+	}
+	// A date that is ahead moves to a file of its own, where the next start must find it.
+	keeper := anchors.Keeper{Path: path, Log: slog.New(slog.DiscardHandler)}
+	keeper.Keep(proof.Trust{Roster: roster, AsOf: now})
+	time.Sleep(48 * time.Hour)
+	if got, err := anchors.Load(proof.Trust{Roster: roster}, keeper.Log, path); err != nil || got.AsOf.Sub(now) != 48*time.Hour {
+		t.Errorf("after keeping hour 0 again, a start is as of %v: %v", got.AsOf.Sub(now), err)
 	}
 }
 

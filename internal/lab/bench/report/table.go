@@ -70,8 +70,9 @@ func ReadTable(folders ...string) (*Table, error) {
 // Complete reports a load host whose part is missing, or that gave up early.
 func (t *Table) Complete() error {
 	for _, p := range t.Processors {
-		pauses := slices.ContainsFunc(p.Seconds, func(s result.Second) bool { return s.Offered == 0 }) // as a quiet processor does
-		if !pauses && float64(len(p.Seconds)) < t.Duration.Seconds()*0.9-1 {
+		// A quiet processor may also end with a pause, but hardly with one that is ten times all its others.
+		idle := len(slices.DeleteFunc(slices.Clone(p.Seconds), func(s result.Second) bool { return s.Offered > 0 }))
+		if float64(len(p.Seconds)+10*idle) < t.Duration.Seconds()*0.9-1 {
 			return fmt.Errorf("processor %d sent for only %d s; its load host's machine.txt may say why", p.ID, len(p.Seconds))
 		}
 	}

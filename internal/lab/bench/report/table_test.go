@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,14 @@ func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) 
 	table.Processors = append(table.Processors, &result.Processor{ID: 1})
 	if whole != nil || table.Complete() == nil {
 		t.Errorf("a whole load gives %v, and one whose host gave up gives %v", whole, table.Complete())
+	}
+}
+
+func TestOneIdleSecondHidesNoHostThatGaveUp(t *testing.T) {
+	p := &result.Processor{Seconds: slices.Repeat([]result.Second{{Offered: 100}}, 30)}
+	p.Seconds[7].Offered = 0
+	table := Table{Result: &result.Result{Duration: time.Minute, Processors: []*result.Processor{p}}}
+	if table.Complete() == nil {
+		t.Error("half of a minute's load is taken for the whole")
 	}
 }
