@@ -32,7 +32,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -69,8 +68,9 @@ type Folder struct {
 	owner Owner
 	log   *slog.Logger
 
-	mu   sync.Mutex
-	lock *flock.Flock
+	mu     sync.Mutex
+	lock   *flock.Flock
+	barred bool // see Bar
 }
 
 // Open opens or creates a folder, and returns the chain of parts that reaches furthest. It deletes the owner's
@@ -111,38 +111,6 @@ func outreaches(chain []*Part, part *Part) bool {
 	_, err := fmt.Sscanf(filepath.Base(part.path), "%d-%d-", &from, &to)
 	return err == nil && len(chain) > 0 && chain[len(chain)-1].To.Height >= to
 }
-
-// claim makes the folder and locks it, unless that is done. It has to be done again if somebody has emptied the folder.
-func (f *Folder) claim() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	path := filepath.Join(f.dir, "lock")
-	if f.lock != nil {
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	if err := durable.MkdirAll(f.dir, 0o700); err != nil {
-		return err
-	}
-	lock := flock.New(path)
-	locked, err := lock.TryLock()
-	if err != nil {
-		return fmt.Errorf("locking %s: %w", f.dir, err)
-	}
-	if !locked {
-		return fmt.Errorf("%s is in use by another process", f.dir)
-	}
-	if f.lock != nil {
-		f.log.Warn("the folder has been emptied; what it held will be read from the log again when it is needed", "dir", f.dir)
-		_ = f.lock.Close() // of a file that is gone
-	}
-	f.lock = lock
-	return nil
-}
-
-// Close releases the folder.
-func (f *Folder) Close() error { return f.lock.Close() }
 
 // Check returns the error with which Open would refuse a folder for its format. It changes nothing.
 func Check(dir string, owner Owner) error {
