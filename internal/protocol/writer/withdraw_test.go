@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestWithdrawnEntriesAreLoggedOnlyForOthers(t *testing.T) {
@@ -30,5 +31,43 @@ func TestWithdrawnEntriesAreLoggedOnlyForOthers(t *testing.T) {
 		if r.Status != Committed {
 			t.Errorf("another's entry got %+v", r)
 		}
+	}
+}
+
+// No validator has taken the bundles, so only sending them again could log them.
+func TestAWithdrawnEntryThatWasBundledOrForwardedIsVoided(t *testing.T) {
+	for _, forwarded := range []bool{false, true} {
+		w, u, other := startPair(t, ledger.Protocol4)
+		if forwarded {
+			w.stop(u)
+			u = other
+		}
+		for id := range w.Network.Genesis.Validators {
+			w.dead = append(w.dead, ledger.ValidatorID(id))
+		}
+		kept := u.submit(pay(1, 1))
+		u.submit(append(chainOf(2, 3), pay(4, 1))...)
+		w.run(4 * round)
+		u.Withdraw(map[uint64]bool{u.requests: true})
+		w.dead = nil
+		w.await(kept)
+		if w.run(time.Second); len(w.logged()) != 1 || u.Progress().Pending != 0 || w.generation() != 2 {
+			t.Errorf("forwarded %v: %d keys are logged and %d pending, in generation %d", forwarded, len(w.logged()), u.Progress().Pending, w.generation())
+		}
+	}
+}
+
+func TestAWithdrawalKeepsTheGenerationWhileTheKeyCannotSign(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	key := &distantKey{Signer: w.Network.Processors[0]}
+	u := w.start(func(c *Config) { c.Key = key })
+	u.reach(Writing)
+	key.down, w.stalled = true, true
+	u.submit(pay(1, 1))
+	w.run(4 * round)
+	u.Withdraw(map[uint64]bool{u.requests: true})
+	w.stalled = false
+	if r := u.commit(pay(2, 1))[0]; r.Status != Committed {
+		t.Errorf("another's entry got %+v", r)
 	}
 }

@@ -120,7 +120,7 @@ func (s *Set) hurry() {
 }
 
 // Voided notes that no bundle whose entries were put back can be logged any more.
-func (s *Set) Voided() { s.recalled = false }
+func (s *Set) Voided() { s.recalled, s.needsSwap = false, false }
 
 // Swapped notes that the Writer's own swap has been logged.
 func (s *Set) Swapped() { s.swapped = true }

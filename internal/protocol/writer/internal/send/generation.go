@@ -108,7 +108,7 @@ func (c *Generation) KeyBefore(next keys.Public) keys.Signer {
 
 // Step sends a swap when there is work and the last rival has had its turn.
 func (c *Generation) Step() {
-	at, config := c.head.Cursor(), &c.env.Config
+	at := c.head.Cursor()
 	c.env.Check(!c.held || c.swap.ID.Generation == at.Tip.Generation, "a generation that is held is the latest")
 	c.wanted = c.wanted && !c.held // not sooner, or a generation that is won and lost at once would go unseen
 	if c.signer != nil || !c.Wanted() || !c.head.Current() || !c.routes.known() || at.Height < c.notBelow {
@@ -120,6 +120,18 @@ func (c *Generation) Step() {
 		}
 		c.notBelow, c.lost = 0, false
 	}
+	c.sendSwap()
+}
+
+// Renew takes the next generation even if the present one is held. That goes on for as long as the long-term key cannot sign.
+func (c *Generation) Renew() {
+	if c.Acquire(); c.held {
+		c.sendSwap()
+	}
+}
+
+func (c *Generation) sendSwap() {
+	at, config := c.head.Cursor(), &c.env.Config
 	public, joined := c.head.LongTermKey()
 	if !joined || !c.env.Await(c.notBefore) {
 		return
@@ -137,6 +149,9 @@ func (c *Generation) Step() {
 		c.env.Event("key_failed", "%v", err)
 		c.notBefore = c.env.Now.Add(5 * c.env.Unit)
 		return
+	}
+	if c.held {
+		c.Resign()
 	}
 	c.signer, c.swap = signer, swap
 	c.outbox.Send(c.swap, nil)

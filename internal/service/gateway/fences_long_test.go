@@ -1,0 +1,58 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+)
+
+// To a gateway, a copy that a proxy or a pause has delayed is one that is sent after the rejection.
+func TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain(t *testing.T) {
+	t.Parallel()
+	b, uetr, contradicted := startBanks(t), uuid.NewString(), uuid.NewString()
+	local := sample(t, "pain.001", "1:85", "1:1", "1:86", "1:1")
+	local = regexp.MustCompile("<Dt>.*</Dt>").ReplaceAllString(local, tag("DtTm", "2026-03-02T09:00:00"))
+	b.begin(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "1", "")))
+	b.begin(t, b.payer, pacs008(credit(3, tag("UETR", contradicted), "1", "")))
+	with := func(uetr, more string) string {
+		return strings.Replace(pacs002(uetr, "ACSP", ""), "</GrpHdr>", "</GrpHdr>"+more, 1)
+	}
+	both := strings.Replace(with(contradicted, tag("TxInfAndSts", tag("OrgnlUETR", contradicted)+tag("TxSts", "RJCT"))), "<NbOfTxs>1", "<NbOfTxs>2", 1)
+	var key uint64
+	logEnd := func(c *api.Caller, from string) uint64 {
+		key++
+		return pay(t, c, transfer(key, from, "0:9", 1))[0].Position
+	}
+	for i, c := range []struct {
+		sender                                   *api.Caller
+		account, faulty, sound, rejection, taken string
+	}{
+		{b.payer, "0:8", local, regexp.MustCompile("<CreDtTm>[^<]*").ReplaceAllString(local, "<CreDtTm>2026-03-02T09:00:00+01:00"), "RJCT DT01 RJCT DT01", "ACSC ACSC"},
+		{b.payee, "1:8", with(uetr, tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", tag("OrgnlNbOfTxs", 7)))), with(uetr, ""), "RJCT FF01", "ACSC"},
+		{b.payee, "1:8", both, with(contradicted, ""), "RJCT FF01 RJCT FF01", "ACSC"},
+	} {
+		for range 2 {
+			want(t, "the faulty message", b.send(t, c.sender, c.faulty).statuses(), c.rejection)
+			before := logEnd(c.sender, c.account)
+			want(t, "the same again", b.send(t, c.sender, c.faulty).statuses(), c.rejection)
+			want(t, "what that has logged", logEnd(c.sender, c.account)-before-1, 0)
+			want(t, "the delayed copy", b.send(t, c.sender, c.sound).statuses(), strings.ReplaceAll(c.taken, "ACSC", "PDNG NARR"))
+		}
+		want(t, "the balance", read[api.Balance](t, b.payee, "/v1/accounts/1:%d?min_position=%d", i+1, logEnd(c.sender, c.account)).Balance, opening)
+		want(t, "the sound message", b.insist(t, c.sender, c.sound).statuses(), c.taken)
+	}
+}
+
+func TestAPaidPaymentUnderALaterDateIsToldThatItsIdentifierIsTaken(t *testing.T) {
+	t.Parallel()
+	b, file := startBanks(t), sample(t, "pain.001")
+	want(t, "the file", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+	later := regexp.MustCompile("<Dt>.*</Dt>").ReplaceAllString(file, tag("Dt", "2099-01-01"))
+	want(t, "under a later date", b.send(t, b.payer, later).statuses(), "RJCT AM05 RJCT AM05")
+}
