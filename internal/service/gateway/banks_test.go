@@ -102,6 +102,16 @@ func (b *banks) testInquiries(t *testing.T) {
 	want(t, "the balances", b.balances(t, 300), "-1000 1000")
 }
 
+// insist sends a message until it is no longer told to send it again.
+func (b *banks) insist(t *testing.T, c *api.Caller, message string) (report document) {
+	t.Helper()
+	e2e.Eventually(t, "the message to be taken", func() bool {
+		report = b.send(t, c, message)
+		return !strings.Contains(report.statuses(), "PDNG NARR")
+	})
+	return report
+}
+
 func (b *banks) testRecalls(t *testing.T) {
 	uetr, position := b.settle(t, 310, "100")
 	submit(t, b.payer, "/v1/freezes", `{"freezes": [{"key": "3100", "account": "0:310", "frozen": true}]}`)
@@ -124,7 +134,8 @@ func (b *banks) testRecalls(t *testing.T) {
 	wait = regexp.MustCompile("<Assgn[re]>.*").ReplaceAllString(wait, "")
 	want(t, "an answer that names the recall, and no banks", b.send(t, b.payee, wait).statuses(), "ACTC")
 	want(t, "what the payer reads of that", b.receive(t, b.payer, position, "CXS-0").all("Conf|OrgnlUETR"), "PDCR "+uetr)
-	want(t, "the refusal", b.send(t, b.payee, refusal).statuses(), "ACTC")
+	want(t, "the refusal, which may have been sent before its rejection", b.send(t, b.payee, refusal).statuses(), "PDNG NARR")
+	want(t, "the refusal", b.insist(t, b.payee, refusal).statuses(), "ACTC")
 	want(t, "what the payer reads", b.receive(t, b.payer, position, "CXS-1").all("Conf|OrgnlUETR|TxCxlSts|Cd"), "RJCR "+uetr+" RJCR CUST")
 	want(t, "the balances", b.balances(t, 310), "-100000 100000")
 	want(t, "a return of the recall itself", b.send(t, b.payee, pacs004("Q-310", tag("OrgnlClrSysRef", sent.position()), "1")).statuses(), "RJCT AG09")

@@ -17,7 +17,7 @@ import (
 type Original struct {
 	// UETR and Positions each name it. At least one is given, unless the transaction is to find no payment.
 	UETR      ledger.Key // zero if it is not given, or is a stand-in
-	Positions []uint64   // of its transfer, or of the end of its hold; that of a stand-in comes first
+	Positions []uint64   // of its transfer, or of the end of its hold; that of a stand-in comes first, and then its group's
 	Key       ledger.Key // the UETR as it is given
 
 	instruction, endToEnd, transaction string
@@ -71,7 +71,7 @@ func (r *reader) original(n, shared node) Transaction {
 	if position, isStandIn := r.PositionOf(o.UETR); isStandIn {
 		o.UETR, o.Positions = ledger.Key{}, []uint64{position}
 	}
-	for _, group := range []node{n.at("OrgnlGrpInf"), shared} {
+	for _, group := range []node{shared, n.at("OrgnlGrpInf")} {
 		o.notePosition(group.at("OrgnlMsgId"), deliveryPrefix)
 	}
 	o.takePosition(n, "OrgnlClrSysRef")

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -24,76 +26,145 @@ func (x *exchange) answer(ctx context.Context) error {
 		if err := call.SearchEnded(overtime); err != nil {
 			return err
 		}
-		payment := x.original(ctx, i, x.findOriginal)
-		if payment == nil {
-			continue
-		}
-		if t.Misfit || !t.Original.Agrees(payment) {
-			if old, err := x.mayRepeatOldAnswer(ctx, payment); err != nil {
-				x.statuses[i] = undecidedBy(err)
-				continue
-			} else if !old || t.Entry.Kind == 0 {
-				x.statuses[i] = iso20022.Rejection(t.Fault)
-				continue
-			}
-		}
-		x.statuses[i], payers[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{}), payment.Processor
-		_, _ = x.lookForEnd(ctx, i, 0) // if that fails, the log itself tells that the hold has ended
-		if t.Fault == nil {
-			t.Fault = t.Answering(&x.scheme, payment)
-		}
-		if t.Fault != nil && !x.statuses[i].Final() { // another gateway may have taken this very answer
-			if err := x.caughtUp(); err != nil {
-				continue
-			}
-			if _, err := x.lookForEnd(ctx, i, 0); err != nil {
-				continue
-			}
-		}
-		switch {
-		case t.Fault != nil && !x.statuses[i].Final():
-			x.statuses[i] = iso20022.Rejection(t.Fault)
+		switch payment := x.judgeAnswer(ctx, i); {
+		case payment == nil:
 		case x.statuses[i].Final() || t.Entry.Kind == 0:
 			undecided = append(undecided, i)
 		default:
 			if t.Entry.Kind == ledger.Accept && x.misdirected(payment) {
 				t.Entry.Kind, t.Details = ledger.Refuse, iso20022.Undeclared()
 			}
-			answering = append(answering, i)
+			answering, payers[i] = append(answering, i), payment.Processor
 			x.due.Store(min(x.due.Load(), payment.HoldUntil))
 		}
 	}
 	answering = x.withoutContradictions(answering)
 	if len(answering) > 0 && !x.mayEncrypt(ctx, answering) {
+		x.fenceAnswers(ctx, overtime)
 		return nil
 	}
-	// An answer can fail and leave its hold open, as it does while a party is suspended. Its key is then spent, so an answer
-	// that comes after that takes the next.
-	began := x.Client.Progress().Position
-	for attempt := uint64(0); len(answering) > 0; attempt++ {
-		entries := make([]ledger.Entry, len(answering))
-		for n, i := range answering {
-			t := &x.transactions[i]
-			entries[n] = x.answerEntry(t.Entry.Kind, x.statuses[i].Position, payers[i], &t.Details, attempt)
+	failed, err := x.logAnswers(overtime, deadline, answering, payers)
+	if err != nil {
+		return err
+	}
+	x.fenceAnswers(ctx, overtime)
+	x.awaitEnds(ctx, append(undecided, failed...)...)
+	return nil
+}
+
+// judgeAnswer gives an answer its payment's status, and returns that payment. If it returns nil, the answer is rejected or stays pending.
+func (x *exchange) judgeAnswer(ctx context.Context, i int) *iso20022.Payment {
+	t, payment := &x.transactions[i], x.original(ctx, i, x.findOriginal)
+	if payment == nil {
+		return nil
+	}
+	if t.Misfit || !t.Original.Agrees(payment) {
+		if old, err := x.mayRepeatOldAnswer(ctx, payment); err != nil {
+			x.statuses[i] = undecidedBy(err)
+			return nil
+		} else if !old || t.Entry.Kind == 0 {
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+			return nil
 		}
-		results, err := x.payments.CommitBy(overtime, deadline, entries)
-		if err != nil && attempt == 0 {
-			return err
+	}
+	x.statuses[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{})
+	_, _ = x.lookForEnd(ctx, i, 0) // if that fails, the log itself tells that the hold has ended
+	if t.Fault == nil {
+		t.Fault = t.Answering(&x.scheme, payment)
+	}
+	if t.Fault == nil || x.statuses[i].Final() {
+		return payment
+	}
+	if x.caughtUp() == nil { // another gateway may have taken this very answer
+		if _, err := x.lookForEnd(ctx, i, 0); err == nil && !x.statuses[i].Final() {
+			x.statuses[i] = iso20022.Rejection(t.Fault)
+		}
+	}
+	return nil
+}
+
+// logAnswers submits some sound answers, and returns those that have left their holds open. There is an error only if nothing has been submitted.
+//
+// An answer can fail, as it does while a party is suspended. Its key is then spent, so an answer that comes after that takes the next.
+func (x *exchange) logAnswers(ctx context.Context, deadline time.Time, answering []int, payers map[int]ledger.ProcessorID) (failed []int, _ error) {
+	began, attempts := x.Client.Progress().Position, map[int]uint64{}
+	entryOf := func(i int) ledger.Entry {
+		t := &x.transactions[i]
+		return x.answerEntry(t.Entry.Kind, x.statuses[i].Position, payers[i], &t.Details, attempts[i])
+	}
+	for first := true; len(answering) > 0; first = false {
+		outcomes, err := x.commitAnswers(ctx, deadline, answering, entryOf)
+		if err != nil && first {
+			return nil, err
 		}
 		var again []int
-		for n, r := range results {
-			switch {
-			case r.Position == 0 || r.Outcome.Succeeded() || r.Outcome == ledger.UnknownHold:
-			case r.Position <= began:
-				again = append(again, answering[n])
+		var pause time.Duration
+		for k, o := range outcomes {
+			switch i := answering[k]; {
+			case o.fenced:
+				x.statuses[i] = heldByFence()
+			case o.Status == client.Conflict && o.Position == 0: // its era has ended
+				again, pause = append(again, i), renameAfter
+			case o.Position == 0 || o.Outcome.Succeeded() || o.Outcome == ledger.UnknownHold:
+			case o.Position <= began:
+				again, attempts[i] = append(again, i), attempts[i]+1
 			default:
-				undecided = append(undecided, answering[n])
+				failed = append(failed, i)
 			}
 		}
 		answering = again
+		time.Sleep(pause)
 	}
-	x.awaitEnds(ctx, undecided...)
-	return nil
+	return failed, nil
+}
+
+// commitAnswers logs each of some answers behind its fence, or else claims that fence. Only sound answers are passed to entryOf.
+func (x *exchange) commitAnswers(ctx context.Context, deadline time.Time, indexes []int, entryOf func(int) ledger.Entry) ([]outcome, error) {
+	n, err := x.naming(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fences, err := x.findFences(ctx, n, indexes)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]ledger.Entry, len(indexes))
+	for k, i := range indexes {
+		if f := fences[i]; f.opens || x.transactions[i].Fault != nil {
+			entries[k] = ledger.Entry{Kind: ledger.Claim, Key: f.keys[0]}
+		} else {
+			entries[k] = entryOf(i)
+			entries[k].Condition = &ledger.Condition{Free: f.keys, Era: n.era}
+		}
+	}
+	results, err := x.payments.CommitBy(ctx, deadline, entries)
+	outcomes := make([]outcome, len(results))
+	for k, r := range results {
+		outcomes[k] = outcome{Result: r, fenced: r.Position != 0 && slices.Contains(fences[indexes[k]].keys, r.Key)}
+	}
+	return outcomes, err
+}
+
+// fenceAnswers takes back each rejection that a waiting copy could belie, and judges that answer again once its fence is closed.
+func (x *exchange) fenceAnswers(ctx, overtime context.Context) {
+	if x.refused && !slices.ContainsFunc(x.statuses, func(s iso20022.Status) bool { return s.Final() && s.Position != 0 }) {
+		return // it gets no statuses at all
+	}
+	var rejected []int
+	for i, s := range x.statuses {
+		if t := &x.transactions[i]; s.Final() && s.Position == 0 && t.Identified && t.Entry.Kind != 0 && needsFence(t) {
+			rejected, x.statuses[i] = append(rejected, i), iso20022.Status{}
+		}
+	}
+	if len(rejected) == 0 || x.CatchUp(overtime) != nil {
+		return
+	}
+	outcomes, _ := x.commitAnswers(overtime, time.Time{}, rejected, nil) // or they stay pending
+	for k, o := range outcomes {
+		if o.fenced && x.History.Await(overtime, o.Position) == nil {
+			x.judgeAnswer(ctx, rejected[k])
+		}
+	}
 }
 
 // hasOldAnswers reports whether the log may have answers from c7b185c, which took those that misfit. It had only protocol 3.
@@ -128,7 +199,8 @@ func (x *exchange) withoutContradictions(answering []int) []int {
 		if !contradicted[x.statuses[i].Position] {
 			return false
 		}
-		x.statuses[i] = iso20022.Contradiction()
+		x.transactions[i].Circumstantial = true
+		x.reject(i, iso20022.BadFormat, "the message both accepts and refuses this payment; send one answer")
 		return true
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -27,6 +28,7 @@ type exchange struct {
 	transactions []iso20022.Transaction
 	statuses     []iso20022.Status
 	outcomes     []outcome // of payments and returns
+	fenceNames   []canon.Hash
 	caughtUp     func() error
 	placed       []bool // its entry has its accounts, so it can be compared with one that is logged
 	disputable   []bool // a copy may have been found sound, at another gateway or time: see rejections.go
@@ -37,10 +39,11 @@ func (s *Service) exchangeOf(ctx context.Context, m *iso20022.Message, arrived u
 		Service: s, arrived: arrived, transactions: m.Transactions, statuses: make([]iso20022.Status, len(m.Transactions)),
 		outcomes: make([]outcome, len(m.Transactions)), caughtUp: sync.OnceValue(func() error { return s.CatchUp(ctx) }),
 		placed: make([]bool, len(m.Transactions)), disputable: make([]bool, len(m.Transactions)),
+		fenceNames: make([]canon.Hash, len(m.Transactions)),
 	}
 	x.due.Store(math.MaxInt64)
 	for i, t := range x.transactions {
-		if !t.Identified {
+		if x.fenceNames[i] = fenceName(&t); !t.Identified {
 			x.statuses[i] = iso20022.Rejection(t.Fault)
 		}
 	}
@@ -59,9 +62,11 @@ func (x *exchange) blame(i int, code, reason string) {
 	x.transactions[i].Fault = cmp.Or(x.transactions[i].Fault, &iso20022.Fault{Code: code, Reason: reason})
 }
 
-// reject is blame that also gives the status. That an identifier is taken matters more than what is wrong with the payment that is named.
+// reject is blame that also gives the status. That an identifier is taken matters more than a later day, or than what is wrong with
+// the payment that is named.
 func (x *exchange) reject(i int, code, reason string) {
-	if own := x.transactions[i].Fault; code == iso20022.Duplicate && own != nil && (own.Code == iso20022.NotReturnable || own.Code == iso20022.NoOriginal) {
+	own := x.transactions[i].Fault
+	if code == iso20022.Duplicate && own != nil && (own.IsEarly() || own.Code == iso20022.NotReturnable || own.Code == iso20022.NoOriginal) {
 		x.transactions[i].Fault = nil
 	}
 	x.blame(i, code, reason)

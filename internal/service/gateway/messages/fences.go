@@ -11,43 +11,64 @@ import (
 )
 
 // Some faults come of a transaction's headers, or of what is not logged yet. Such a transaction may be sent again unchanged, so its
-// rejection cannot bar it for good, as those of rejections.go do. But a copy that was sent earlier, and waits at another gateway, must not take
-// effect after the RJCT. So the rejection first claims the next of its identifier's fences. A sound copy needs the first fence to be free that was
-// not logged when that copy arrived.
+// rejection cannot bar it for good, as those of rejections.go do. But a copy that was sent earlier must not take effect after the RJCT,
+// and nothing in a request shows how long it has waited on its way.
+//
+// So each transaction has a fence: a series of claims, of which the even ones close it and the odd ones open it. A rejection is told only once
+// it is closed. A sound copy that finds it closed only opens it, and is pending. A copy takes effect only if the fence has been open
+// since that copy arrived. A sender that has corrected its message sends it again, which a delayed request does not.
 
-// needsFence reports whether another copy may have been found sound.
-func (x *exchange) needsFence(i int) bool {
-	t := &x.transactions[i]
+// fence is the claim of that series which a transaction makes, or else needs to be free.
+type fence struct {
+	keys  []ledger.Key // with the present one first
+	opens bool
+}
+
+// needsFence reports whether another copy of a faulty transaction may have been found sound.
+func needsFence(t *iso20022.Transaction) bool {
 	return t.Circumstantial || t.Fault.Code == iso20022.NoOriginal
 }
 
-// fence returns the keys of a fence, with the present one first.
-func (n *naming) fence(t *iso20022.Transaction, number uint64) []ledger.Key {
-	return n.spellings(iso20022.KeyLike(t.Entry.Key, canon.Sum("message-fence", t.Entry.Key[:], binary.BigEndian.AppendUint64(nil, number))))
+// fenceName is the same for all copies of a transaction, as it was read.
+func fenceName(t *iso20022.Transaction) canon.Hash {
+	var payment uint64 // an answer has no key, and may leave it to its group to name the payment
+	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && o.Key == (ledger.Key{}) && len(o.Positions) > 0 {
+		payment = o.Positions[len(o.Positions)-1]
+	}
+	return canon.Sum("message-fence", t.Entry.Key[:], t.Details.Trimmed[:], binary.BigEndian.AppendUint64(nil, payment))
 }
 
-// findFences gives each of some transactions the fence that it is to claim if it has a fault, and that stops it otherwise.
-func (x *exchange) findFences(ctx context.Context, n *naming, indexes []int, named []names) error {
-	searching := make([]int, len(indexes))
-	for k := range searching {
-		searching[k] = k
-	}
+// heldByFence is the status of a sound copy that has met its fence.
+func heldByFence() iso20022.Status {
+	return iso20022.Undecided("This is not submitted, since a copy of it has been rejected, and it may have been sent before that.",
+		"Send it again if it is still wanted.")
+}
+
+// findFences returns those of some transactions. If any has a fault, the gateway must have caught up since the message came.
+func (x *exchange) findFences(ctx context.Context, n *naming, indexes []int) (map[int]fence, error) {
+	fences, searching := make(map[int]fence, len(indexes)), slices.Clone(indexes)
 	for number := uint64(0); len(searching) > 0; number++ {
 		var wanted []ledger.Key
-		for _, k := range searching {
-			named[k].fence = n.fence(&x.transactions[indexes[k]], number)
-			wanted = append(wanted, named[k].fence...)
+		next := make(map[int]fence, len(searching))
+		for _, i := range searching {
+			sum := canon.Sum("message-fence-claim", x.fenceNames[i][:], binary.BigEndian.AppendUint64(nil, number))
+			next[i] = fence{n.spellings(iso20022.KeyLike(x.transactions[i].Entry.Key, sum)), number%2 == 1}
+			wanted = append(wanted, next[i].keys...)
 		}
 		known, err := x.Client.Known(ctx, wanted...)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		searching = slices.DeleteFunc(searching, func(k int) bool {
-			return !slices.ContainsFunc(named[k].fence, func(key ledger.Key) bool {
+		searching = slices.DeleteFunc(searching, func(i int) bool {
+			faulty := x.transactions[i].Fault != nil
+			if !faulty || !next[i].opens { // a rejection repeats the claim that has closed it, which adds nothing to the log
+				fences[i] = next[i]
+			}
+			return !slices.ContainsFunc(next[i].keys, func(key ledger.Key) bool {
 				at := known[key].Position
-				return at != 0 && (at <= x.arrived || x.transactions[indexes[k]].Fault != nil)
+				return at != 0 && (at <= x.arrived || faulty)
 			})
 		})
 	}
-	return nil
+	return fences, nil
 }

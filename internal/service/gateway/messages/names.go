@@ -62,8 +62,8 @@ type names struct {
 	former     []ledger.Key // of whichever of those is derived
 	mark       ledger.Key   // zero if it needs none
 	lostMarks  []ledger.Key
-	rejections []rejection  // those under the present secret come first
-	fence      []ledger.Key // see fences.go
+	rejections []rejection // those under the present secret come first
+	fence      fence
 }
 
 func (n *naming) of(t *iso20022.Transaction) names {
@@ -105,7 +105,7 @@ func (m *names) others() []ledger.Key {
 	for _, r := range m.rejections {
 		all = append(all, r.key)
 	}
-	return append(all, m.fence...)
+	return append(all, m.fence.keys...)
 }
 
 // all returns every key under which the log may have decided on the transaction.
@@ -135,7 +135,7 @@ func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 	if r.Position != 0 && slices.Contains(m.lostMarks, r.Key) {
 		return outcome{Result: r, lookAlike: true}
 	}
-	if r.Position != 0 && slices.Contains(m.fence, r.Key) {
+	if r.Position != 0 && slices.Contains(m.fence.keys, r.Key) {
 		return outcome{Result: r, fenced: true}
 	}
 	if at := slices.IndexFunc(m.rejections, func(each rejection) bool { return each.key == r.Key }); r.Position != 0 && at >= 0 {
@@ -175,17 +175,17 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	}
 	var entries []ledger.Entry
 	named, ends := make([]names, len(indexes)), make([]int, len(indexes)+1)
-	for k, i := range indexes {
-		named[k] = n.of(&x.transactions[i])
-	}
-	if err := x.findFences(ctx, n, indexes, named); err != nil {
+	fences, err := x.findFences(ctx, n, slices.DeleteFunc(slices.Clone(indexes), x.rejectsForGood))
+	if err != nil {
 		return err
 	}
 	for k, i := range indexes {
-		if t := &x.transactions[i]; t.Fault == nil {
+		t := &x.transactions[i]
+		named[k] = n.of(t)
+		if named[k].fence = fences[i]; t.Fault == nil && !fences[i].opens {
 			entries = x.appendChain(entries, t, &named[k], n.era)
 		} else {
-			entries = append(entries, x.rejectionEntry(i, &named[k], n.era))
+			entries = append(entries, x.claimInstead(i, &named[k], n.era))
 		}
 		ends[k+1] = len(entries)
 	}
@@ -197,9 +197,7 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	for k, i := range indexes {
 		claims, own := results[ends[k]:ends[k+1]-1], results[ends[k+1]-1]
 		claimed := slices.ContainsFunc(claims, func(r client.Result) bool { return r.Key == named[k].claim && r.Position != 0 })
-		// A rejection that has met a fence is not logged yet.
-		overtaken := x.transactions[i].Fault != nil && own.Position != 0 && own.Key != entries[ends[k]].Key && slices.Contains(named[k].fence, own.Key)
-		if own.Status == client.Conflict && own.Position == 0 && !claimed || overtaken {
+		if own.Status == client.Conflict && own.Position == 0 && !claimed {
 			again = append(again, i)
 		} else {
 			x.outcomes[i] = named[k].outcomeOf(&x.transactions[i], own)

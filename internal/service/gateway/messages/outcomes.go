@@ -30,7 +30,7 @@ func (x *exchange) lookUpUnsubmitted(ctx context.Context) {
 		if t.Fault == nil && t.Imminent {
 			x.statuses[i] = iso20022.NotYet()
 		}
-		return t.Fault == nil || x.disputable[i]
+		return t.Fault == nil || x.isDisputed(i)
 	})
 	if len(unknown) == 0 || x.CatchUp(overtime) != nil {
 		return
@@ -40,7 +40,7 @@ func (x *exchange) lookUpUnsubmitted(ctx context.Context) {
 	told := !x.refused || slices.ContainsFunc(x.outcomes, func(o outcome) bool { return o != outcome{} })
 	var fenced []int
 	for _, i := range unknown {
-		if told && x.needsFence(i) {
+		if told && (x.disputable[i] || needsFence(&x.transactions[i])) {
 			fenced = append(fenced, i)
 		} else {
 			x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
@@ -82,8 +82,7 @@ func (x *exchange) noteAll(ctx context.Context) {
 		case o.fenced && x.transactions[i].Fault != nil:
 			x.statuses[i] = iso20022.Rejection(x.transactions[i].Fault)
 		case o.fenced:
-			x.statuses[i] = iso20022.Undecided("this copy is not submitted, since a transaction with its identifier was rejected while it waited; " +
-				"send it again if it is still wanted")
+			x.statuses[i] = heldByFence()
 		case o.lookAlike:
 			x.statuses[i] = iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
 				"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", o.Position), giveFormerKey)

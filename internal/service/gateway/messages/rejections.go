@@ -48,22 +48,36 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 	return all
 }
 
-// rejectionEntry claims a transaction's rejection if that is for good, and otherwise its fence.
-func (x *exchange) rejectionEntry(i int, m *names, era ledger.Era) ledger.Entry {
-	t, key := &x.transactions[i], m.fence[0]
-	if at := slices.IndexFunc(m.rejections, func(r rejection) bool { return r.code == t.Fault.Code }); at >= 0 && (x.disputable[i] || t.Misrouted) {
-		key = m.rejections[at].key
+// rejectsForGood reports whether a transaction has a fault that is logged as its rejection.
+func (x *exchange) rejectsForGood(i int) bool {
+	t := &x.transactions[i]
+	return t.Fault != nil && (x.disputable[i] || t.Misrouted) && slices.ContainsFunc(new(naming).rejections(t), isFor(t))
+}
+
+func isFor(t *iso20022.Transaction) func(rejection) bool {
+	return func(r rejection) bool { return r.code == t.Fault.Code }
+}
+
+// claimInstead claims a transaction's rejection if that is for good, and otherwise its fence.
+func (x *exchange) claimInstead(i int, m *names, era ledger.Era) ledger.Entry {
+	var key ledger.Key
+	if x.rejectsForGood(i) {
+		key = m.rejections[slices.IndexFunc(m.rejections, isFor(&x.transactions[i]))].key
+	} else {
+		key = m.fence.keys[0]
 	}
 	free := slices.DeleteFunc(m.all(), func(other ledger.Key) bool { return other == key })
 	return ledger.Entry{Kind: ledger.Claim, Key: key, Condition: &ledger.Condition{Free: free, Era: era}}
 }
 
-// disputed returns the transactions whose rejections must be logged.
+// disputed returns the transactions whose rejections are logged without a look at the log first.
 func (x *exchange) disputed() (indexes []int) {
-	for i, t := range x.open {
-		if t.Fault != nil && x.disputable[i] {
+	for i := range x.open {
+		if x.isDisputed(i) {
 			indexes = append(indexes, i)
 		}
 	}
 	return indexes
 }
+
+func (x *exchange) isDisputed(i int) bool { return x.disputable[i] && x.rejectsForGood(i) }
