@@ -79,6 +79,7 @@ func TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete(t *testing.T
 		"a failed switch":            {Kind: ledger.Upgrade, Body: []byte("unapproved")},
 		"a partial acceptance":       {Kind: ledger.Accept, Resolves: 1, Amount: 1},
 		"a rotation with a memo key": {Kind: ledger.Rotate, Body: make([]byte, 192)},
+		"an encrypted memo":          {To: testnet.Account("1:1"), Amount: 1, Memo: ledger.MemoMark + "text"},
 		"nothing new":                {Kind: ledger.Accept, Resolves: 1},
 	} {
 		sealer := network.Sealer()
