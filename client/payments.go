@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -88,4 +89,14 @@ func (c *Client) ProveBalance(ctx context.Context, account ledger.Account) (*pro
 		return nil, fmt.Errorf("the attestation is %v, with the outcome %v", result.Status, result.Outcome)
 	}
 	return c.ReceiptAt(ctx, result.Position)
+}
+
+// EndOf returns the position at which one of the processor's holds has ended, or zero if it was open at another. It reads the log again, back
+// to the hold, and goes on where it was if ctx ends and the call is repeated.
+func (c *Client) EndOf(ctx context.Context, hold, through uint64) (uint64, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.End(request, hold, through) })
+	if len(reply.Returns.Returns) == 0 {
+		return 0, err
+	}
+	return reply.Returns.Returns[0].Position, nil
 }

@@ -31,13 +31,29 @@ func (v *View) EventAt(ctx context.Context, position uint64) (history.Event, boo
 	return e, err == nil && ours && history.IsEvent(&e), err
 }
 
-// End is that of the history.
+// End is that of the history. If an older release has left it out of the index, the log is searched.
 func (v *View) End(ctx context.Context, hold, after uint64) (end history.Event, through uint64, err error) {
 	end, through, err = v.History.End(hold, after)
+	if errors.Is(err, history.ErrNotIndexed) {
+		err = v.searchEnd(ctx, hold, through)
+	}
 	if old, forgotten := errors.AsType[*history.Forgotten](err); forgotten {
 		end, _, err = v.EventAt(ctx, old.Position)
 	}
 	return end, through, err
+}
+
+// searchEnd returns the error that a whole index would have given.
+func (v *View) searchEnd(ctx context.Context, hold, through uint64) error {
+	overtime, _, cancel := v.Overtime(ctx)
+	defer cancel()
+	position, err := v.Client.EndOf(overtime, hold, through)
+	if errors.Is(err, client.ErrGone) {
+		return history.ErrNotIndexed
+	} else if position == 0 {
+		return err
+	}
+	return &history.Forgotten{Position: position}
 }
 
 // FirstHold returns the position of the first hold with an undated key that is payable to the processor, or zero.

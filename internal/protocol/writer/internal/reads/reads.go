@@ -52,6 +52,7 @@ type Reads struct {
 	unserved []*recall                   // by any review yet
 	reviews  []*review
 	returns  returnList
+	ends     returnList
 }
 
 // read is one question. Its step is called at every Step.
@@ -135,9 +136,11 @@ func (rs *Reads) Requests(yield func(*follow.Request) bool) {
 			}
 		}
 	}
-	for request := range rs.returns.requests {
-		if !yield(request) {
-			return
+	for _, list := range [...]*returnList{&rs.returns, &rs.ends} {
+		for request := range list.requests {
+			if !yield(request) {
+				return
+			}
 		}
 	}
 	rs.mirror.requests(yield)

@@ -25,6 +25,7 @@ const (
 //
 // Any payer can fill it. It is then narrowed to what one read needs, and starts afresh once that is answered.
 type returnList struct {
+	ofEnds    bool                    // it lists the ends of holds instead
 	byPayment map[uint64][]env.Return // in no order
 	size      int
 	top       proof.Mark
@@ -43,15 +44,25 @@ type returnsOf struct{ payment, after uint64 }
 // Returns asks for the posted transfers after a position that name an earlier one in Returns. The reply is complete at least up to
 // through, unless they are too many for one.
 func (rs *Reads) Returns(request, payment, after, through uint64) {
+	rs.search(&rs.returns, request, payment, after, through)
+}
+
+// End asks for the end of a hold, which the reply gives as its one return if it is logged by some position.
+func (rs *Reads) End(request, hold, through uint64) {
+	rs.search(&rs.ends, request, hold, hold, through)
+}
+
+func (rs *Reads) search(list *returnList, request, payment, after, through uint64) {
 	q := returnsOf{payment, after}
 	step := func() (env.Reply, bool) {
-		list, head := &rs.returns, rs.parts.Head
+		head := rs.parts.Head
 		taken := list.narrowed() && list.only != q
 		if !head.Current() || head.Cursor().Position < through || taken && !rs.env.Await(list.usedAt.Add(keepNarrowed*rs.env.Unit)) {
 			return env.Reply{}, false
 		}
 		if list.down == nil || taken {
 			*list = returnList{byPayment: map[uint64][]env.Return{}, top: head.Cursor().Mark(), down: rs.parts.Fetcher.NewReview(), ceiling: math.MaxUint64}
+			list.ofEnds = list == &rs.ends
 		}
 		if list.usedAt = rs.env.Now; list.up == nil && list.top.Position < through {
 			list.up, list.nextTop = rs.parts.Fetcher.NewReview(), head.Cursor().Mark()
@@ -126,10 +137,15 @@ func (list *returnList) narrow(q returnsOf) {
 
 func (list *returnList) add(u *proof.Update) {
 	u.EachWithCredits(func(l *ledger.Logged) {
-		wanted := !list.narrowed() || l.Returns == list.only.payment && l.Position <= list.ceiling
-		if l.Returns != 0 && l.Outcome == ledger.Posted && wanted {
+		var named uint64
+		if list.ofEnds && l.EndsHold() {
+			named = l.Hold.Position
+		} else if !list.ofEnds && l.Outcome == ledger.Posted {
+			named = l.Returns
+		}
+		if named != 0 && (!list.narrowed() || named == list.only.payment && l.Position <= list.ceiling) {
 			r := env.Return{Position: l.Position, From: l.From, To: l.To, Amount: l.Amount}
-			list.byPayment[l.Returns], list.size = append(list.byPayment[l.Returns], r), list.size+1
+			list.byPayment[named], list.size = append(list.byPayment[named], r), list.size+1
 		}
 	})
 }

@@ -1,0 +1,29 @@
+package writer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func TestTheEndOfAHoldIsFoundInTheLog(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u, holds := w.start(), payments(1, 3)
+	for i, lasts := range []time.Duration{time.Hour, time.Hour, 5 * time.Second} {
+		holds[i].HoldUntil = w.now.Add(lasts).UnixNano()
+	}
+	holds[1].To = testnet.Account("0:2")
+	held := u.commit(holds...)
+	u.commit(ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(8), Resolves: held[0].Position}) // only its payee may, so this ends nothing
+	accepted := u.commit(ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(9), Resolves: held[1].Position})[0].Position
+	w.run(8 * time.Second)
+	for i, want := range []uint64{0, accepted, accepted + 1} {
+		u.End(u.request(), held[i].Position, w.State.Books().Position)
+		r := u.reply(u.requests)
+		if found := r.Returns.Returns; r.Err != nil || uint64(len(found)) != min(want, 1) || want != 0 && found[0].Position != want {
+			t.Errorf("hold %d has the ends %+v, and the error %v", i, found, r.Err)
+		}
+	}
+}
