@@ -183,7 +183,9 @@ func (s *letters) compareAll() {
 		c := &s.conflicts[n]
 		first, _ := s.loggedAt(ctx, c.Position, positions[n+1:]...) // it is zero after an error
 		_ = s.AwaitMemoKeys(ctx, c.Position)                        // without them it stays unread
-		s.OpenMemo(&first)
+		if s.OpenMemo(&first); first.RawMemo && isMarked(first.Memo) && s.recognises(first.Memo, &s.given[c.index]) {
+			first.Memo, first.RawMemo = s.given[c.index].Memo, false
+		}
 		c.Status = statusOfCopy(s.given[c.index], &first)
 	}
 	s.later(func() {

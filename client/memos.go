@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -10,10 +11,8 @@ import (
 
 // A memo is logged as memoMark, its sender's public memo key, and the encrypted text. See docs/formats.md.
 
-// memoMark tells these memos from raw ones. No text in UTF-8 begins so.
-const memoMark = "\xf7TM\x01"
-
 const (
+	memoMark = ledger.MemoMark
 	memoHead = len(memoMark) + len(keys.MemoPublic{})
 	// MemoOverhead is how many bytes encryption adds to a memo. They count towards ledger.MaxMemo, which also bounds a chain's memos together.
 	MemoOverhead = memoHead + keys.MemoOverhead
@@ -31,9 +30,22 @@ func (c *Client) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Ha
 
 // encrypt returns the memo to log for an entry's text.
 func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic) (ledger.Memo, error) {
-	encrypted, err := own.EncryptAlike(to, c.memoContext(c.options.Processor, e.Key), []byte(e.Memo))
+	var encrypted []byte
+	var err error
+	if context, text := c.memoContext(c.options.Processor, e.Key), []byte(e.Memo); c.Roster().Protocol >= ledger.Protocol5 {
+		encrypted, err = own.EncryptTagged(to, context, text, text)
+	} else { // a retry must have the bytes that an older release gave it
+		encrypted, err = own.EncryptAlike(to, context, text)
+	}
 	public := own.Public()
 	return memoMark + ledger.Memo(public[:]) + ledger.Memo(encrypted), err
+}
+
+// recognises reports whether a marked memo that cannot be read was made of an entry's text.
+func (c *Client) recognises(memo ledger.Memo, e *ledger.Entry) bool {
+	return slices.ContainsFunc(c.options.Taggers, func(t keys.Tagger) bool {
+		return t.Recognises([]byte(memo[memoHead:]), c.memoContext(c.options.Processor, e.Key), []byte(e.Memo))
+	})
 }
 
 func isMarked(memo ledger.Memo) bool {

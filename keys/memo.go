@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -33,7 +32,9 @@ type MemoPrivate struct {
 const maxSecrets = 1 << 17
 
 // MemoOverhead is how much longer a memo is than its text: a nonce and a tag.
-const MemoOverhead = 12 + 16
+const MemoOverhead = nonceSize + 16
+
+const nonceSize = 12
 
 // ErrUnreadable says that a memo was not made by these two keys for this context, or was changed.
 var ErrUnreadable = errors.New("the memo cannot be read with this key")
@@ -64,13 +65,8 @@ func MemoFromSeed(seed [32]byte) *MemoPrivate {
 // Public returns the key that goes into the roster.
 func (k *MemoPrivate) Public() MemoPublic { return MemoPublic(k.key.PublicKey().Bytes()) }
 
-// Tag returns a hash of a text that only k's holder can compute.
-func (k *MemoPrivate) Tag(text []byte) canon.Hash {
-	secret := canon.Sum("memo-tag", k.key.Bytes())
-	mac := hmac.New(sha256.New, secret[:])
-	mac.Write(text)
-	return canon.Hash(mac.Sum(nil))
-}
+// Tag is that of k's Tagger.
+func (k *MemoPrivate) Tag(text []byte) canon.Hash { return k.Tagger().Tag(text) }
 
 // Encrypt makes a memo that only k and the other party can read, and only with the same context. It fails for a key
 // of small order, which would let everyone read.
@@ -98,15 +94,26 @@ func (k *MemoPrivate) Decrypt(other MemoPublic, context canon.Hash, memo []byte)
 // EncryptAlike is Encrypt, but gives the same memo for the same text and context, so that a retry equals its first copy.
 // The nonce is a keyed hash of both, and so confirms no stranger's guess.
 func (k *MemoPrivate) EncryptAlike(other MemoPublic, context canon.Hash, text []byte) ([]byte, error) {
+	nonce, err := k.derive(other, canon.Sum("memo-nonce", context[:], text), nonceSize)
+	if err != nil {
+		return nil, err
+	}
+	return k.seal(other, context, nonce, text)
+}
+
+// EncryptTagged is EncryptAlike, with a nonce from which k's Tagger can tell the memo's subject again.
+func (k *MemoPrivate) EncryptTagged(other MemoPublic, context canon.Hash, text, subject []byte) ([]byte, error) {
+	tagger, whole := k.Tagger(), canon.Sum("memo-salt", context[:], text)
+	salt := tagger.Tag(whole[:])
+	return k.seal(other, context, tagger.nonce(salt[:saltSize], context, subject), text)
+}
+
+func (k *MemoPrivate) seal(other MemoPublic, context canon.Hash, nonce, text []byte) ([]byte, error) {
 	block, err := k.block(other, context)
 	if err != nil {
 		return nil, err
 	}
 	shared, err := cipher.NewGCM(block)
-	if err != nil {
-		return nil, err
-	}
-	nonce, err := k.derive(other, canon.Sum("memo-nonce", context[:], text), shared.NonceSize())
 	if err != nil {
 		return nil, err
 	}

@@ -14,15 +14,23 @@ import (
 
 func TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus(t *testing.T) {
 	t.Parallel()
-	b := startBanks(t, "--protocol=3")
+	b := startBanks(t, "--protocol=3", "--epoch=5s")
 	uetr, _ := b.settle(t, 1, "10")
 	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
 
-	// This one is accepted under the key that c7b185c gives an acceptance.
-	uetr = uuid.NewString()
+	uetr = b.settleAsOlderReleasesDo(t)
+	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
+	b.switchToProtocol4(t)
+	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
+	b.misfits(t, b.settleAsOlderReleasesDo(t), "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
+}
+
+// settleAsOlderReleasesDo uses the key that c7b185c and e0575b3 give an acceptance.
+func (b *banks) settleAsOlderReleasesDo(t *testing.T) string {
+	uetr := uuid.NewString()
 	hold := b.begin(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "10", "")))
 	sum := canon.Sum("answer", (&ledger.Entry{Kind: ledger.Accept, Resolves: hold}).Append(nil), make([]byte, 8))
 	sum[6] &= 0x0f
 	resolve(t, b.payee, api.Resolution{Key: ledger.Key(sum[:]), Hold: hold, Action: api.Accept})
-	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
+	return uetr
 }

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"context"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -34,19 +32,5 @@ func (g *gateway) keepLandmark(loaded *client.Landmark) (stop func()) {
 			k.Keep(trust)
 		}
 	}
-	running, cancel := context.WithCancel(context.Background())
-	var saving sync.WaitGroup
-	saving.Go(func() {
-		for tick := time.Tick(50 * time.Millisecond); running.Err() == nil; save() {
-			select {
-			case <-tick:
-			case <-running.Done():
-			}
-		}
-	})
-	return func() {
-		cancel()
-		saving.Wait()
-		save()
-	}
+	return repeat(50*time.Millisecond, save)
 }

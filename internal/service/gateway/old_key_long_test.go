@@ -145,3 +145,32 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 	b.payer = kept
 	want(t, "the balances", b.balances(t, 1), "4000 -4000")
 }
+
+// The gateway is down while the key is replaced, and comes back with only the new one.
+func TestAGatewayThatKeepsItsFolderKnowsItsTransactionsAfterAKeyIsLost(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t, "--epoch=5s"), uuid.NewString()
+	paid := pacs008(credit(1, tag("TxId", "T-1")+tag("UETR", uetr), "1", ""))
+	resolve(t, b.payee, answerTo(1, b.begin(t, b.payer, paid), "accept"))
+	cases := []struct{ what, message, status string }{
+		{"a payment", paid, "ACSC"},
+		{"a file", sample(t, "pain.001"), "ACSC ACSC"},
+		{"another under its TxId", pacs008(credit(2, tag("TxId", "T-1"), "2", "")), "RJCT AM05"},
+		{"an inquiry by TxId", pacs028(t, tag("OrgnlTxId", "T-1")), "ACSC"},
+		{"a recall by TxId", sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlTxId", "T-1")), "ACTC"},
+	}
+	for _, c := range cases {
+		want(t, c.what+" at first", b.send(t, b.payer, c.message).statuses(), c.status)
+	}
+	first, g := pay(t, b.payer, withMemo(transfer(1, "0:3", "1:3", 1), "March"))[0], &b.Gateways[0]
+	b.Kill(&g.Process)
+	g.Command = append(g.Command, "--key-file", b.replaceKey(t, 0))
+	b.Restart(&g.Process)
+	awaitPath(t, b.payer, "/readyz")
+	want(t, "the retry of a transfer", pay(t, b.payer, withMemo(transfer(1, "0:3", "1:3", 1), "March"))[0].Position, first.Position)
+	want(t, "one with another memo", pay(t, b.payer, withMemo(transfer(1, "0:3", "1:3", 1), "April"))[0].Status, api.Pending)
+	for _, c := range cases {
+		want(t, c.what, b.send(t, b.payer, c.message).statuses(), c.status)
+	}
+	want(t, "another debtor's payment", b.send(t, b.payer, strings.Replace(paid, "Ada", "Eve", 1)).statuses(), "PDNG NARR")
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -54,4 +55,23 @@ func (g *gateway) trouble(started time.Time) *api.Problem {
 		return nil
 	}
 	return g.view.CheckCurrent()
+}
+
+// repeat calls a function at intervals, and once more when the returned one is called.
+func repeat(every time.Duration, do func()) (stop func()) {
+	running, cancel := context.WithCancel(context.Background())
+	var doing sync.WaitGroup
+	doing.Go(func() {
+		for tick := time.Tick(every); running.Err() == nil; do() {
+			select {
+			case <-tick:
+			case <-running.Done():
+			}
+		}
+	})
+	return func() {
+		cancel()
+		doing.Wait()
+		do()
+	}
 }

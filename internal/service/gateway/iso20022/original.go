@@ -142,6 +142,11 @@ func (o *Original) FitsDetails(p *Payment) bool {
 		fits(o.transaction, p.Details.text("PmtId/TxId")) && isCustomer("Dbtr") && isCustomer("Cdtr")
 }
 
+// RestoreTxID gives a payment whose memo cannot be read the TxId that a transaction has rightly said of it.
+func (p *Payment) RestoreTxID(o *Original) {
+	p.Details.root = branch("", leaf("PmtId/TxId", o.transaction))
+}
+
 // Agrees holds the rest of what a transaction says against a payment that fits. Some release took transactions that fail here, so the
 // log's answer stands for them. Any further comparison belongs here, and not in FitsLog or FitsDetails.
 func (o *Original) Agrees(p *Payment) bool {

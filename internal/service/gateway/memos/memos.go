@@ -21,6 +21,8 @@ type Keyring struct {
 	// Own and Known are the client's OwnMemoKeys and MemoKeysAt.
 	Own   func() ([]*keys.MemoPrivate, error)
 	Known func(p ledger.ProcessorID, position uint64) []keys.MemoPublic
+	// Kept are those of a TaggerFolder.
+	Kept []keys.Tagger
 }
 
 // own cannot fail, since a gateway derives each memo key before the log can name it.
@@ -45,15 +47,22 @@ func (k *Keyring) CheckKey() *api.Problem {
 
 // Encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
 // needs it to know the transaction again.
-func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text []byte) {
-	k.encryptTo(e, k.Known(other, math.MaxUint64), text)
+func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text, subject []byte) {
+	k.encryptTo(e, k.Known(other, math.MaxUint64), text, subject)
+}
+
+// Recognises reports whether one of the processor's own entries got its memo with a subject, though that memo's key may be lost.
+func (k *Keyring) Recognises(e *ledger.Entry, subject []byte) bool {
+	return slices.ContainsFunc(k.Kept, func(t keys.Tagger) bool {
+		return t.Recognises([]byte(e.Memo), k.memoContext(k.Processor, e.Key), subject)
+	})
 }
 
 // encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.
-func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text []byte) {
+func (k *Keyring) encryptTo(e *ledger.Entry, known []keys.MemoPublic, text, subject []byte) {
 	own := k.own()[0]
 	for _, key := range append(slices.Clip(known[:min(len(known), 1)]), own.Public()) {
-		if memo, err := own.Encrypt(key, k.memoContext(k.Processor, e.Key), text); err == nil {
+		if memo, err := own.EncryptTagged(key, k.memoContext(k.Processor, e.Key), text, subject); err == nil {
 			e.Memo, e.RawMemo = ledger.Memo(memo), true
 			return
 		}

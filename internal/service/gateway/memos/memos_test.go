@@ -16,7 +16,7 @@ func TestNothingIsEncryptedToAKeyThatHasBeenReplaced(t *testing.T) {
 	g, stolen := keyringOf([32]byte{1: 1}), keys.MemoFromSeed([32]byte{1: 2})
 	for _, unsound := range []keys.MemoPublic{{}, {1}} { // none, and one of small order
 		var e ledger.Entry
-		g.encryptTo(&e, []keys.MemoPublic{unsound, stolen.Public()}, new(iso20022.Details).Encode())
+		g.encryptTo(&e, []keys.MemoPublic{unsound, stolen.Public()}, new(iso20022.Details).Encode(), nil)
 		_, byThief := stolen.Decrypt(g.own()[0].Public(), g.memoContext(0, e.Key), []byte(e.Memo))
 		_, bySender := g.own()[0].Decrypt(g.own()[0].Public(), g.memoContext(0, e.Key), []byte(e.Memo))
 		if byThief == nil || bySender != nil {
@@ -32,7 +32,7 @@ func TestAMemoConfirmsNoGuessOfItsDetails(t *testing.T) {
 	var logged, guessed ledger.Entry
 	for i, e := range []*ledger.Entry{&logged, &guessed} {
 		g := keyringOf([32]byte{2: byte(i)})
-		g.encryptTo(e, []keys.MemoPublic{payee.Public()}, details.Encode())
+		g.encryptTo(e, []keys.MemoPublic{payee.Public()}, details.Encode(), details.Digest[:])
 	}
 	const run = 8
 	if len(logged.Memo) < run || len(logged.Memo) != len(guessed.Memo) {

@@ -3,6 +3,7 @@ package messages
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -179,10 +180,24 @@ func (x *exchange) mayRepeatOldAnswer(ctx context.Context, payment *iso20022.Pay
 	end, err := x.paidAt(ctx, payment)
 	for attempt := range uint64(mostAttempts) {
 		if end.Kind.Resolves() && end.Key == answerKey(end.Kind, payment.Position, attempt) {
-			return true, nil
+			return x.mayBeOfProtocol3(ctx, end.Position)
 		}
 	}
 	return false, err
+}
+
+// mayBeOfProtocol3 reports whether a position may have been logged before the first switch. Only its header says so.
+func (x *exchange) mayBeOfProtocol3(ctx context.Context, position uint64) (bool, error) {
+	if x.Client.Progress().Protocol < ledger.Protocol4 {
+		return true, nil
+	}
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	receipt, err := x.Client.ReceiptAt(overtime, position)
+	if errors.Is(err, client.ErrGone) {
+		return true, nil
+	}
+	return err == nil && receipt.Proof.Header.Version < ledger.Protocol4, err
 }
 
 // withoutContradictions rejects the answers to any hold that is both accepted and refused, and returns the others.
@@ -212,7 +227,7 @@ func (s *Service) answerEntry(kind ledger.Kind, hold uint64, payer ledger.Proces
 	}
 	e := ledger.Entry{Kind: kind, Key: answerKey(kind, hold, attempt), Resolves: hold}
 	if kind == ledger.Refuse || !details.Empty() {
-		s.encrypt(&e, payer, details)
+		s.memos.Encrypt(&e, payer, details.Encode(), nil)
 	}
 	return e
 }

@@ -67,6 +67,13 @@ func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment
 		!slices.Contains([]ledger.Key{{}, payment.Key, s.scheme.StandIn(payment.Position)}, o.Key) {
 		return nil, nil
 	}
+	if payment.Unread && payment.Processor == s.Processor { // its keys may still show its TxId
+		byTxID := *o
+		byTxID.Key = ledger.Key{}
+		if named, _ := s.sentUnder(ctx, &byTxID); named != nil && named.Position == payment.Position {
+			payment.RestoreTxID(o)
+		}
+	}
 	return payment, nil
 }
 

@@ -22,7 +22,7 @@ import (
 // naming is how keys are derived in one era.
 type naming struct {
 	era     ledger.Era
-	secrets []*keys.MemoPrivate // from the present one back; none under protocol 3, where older gateways must derive the same keys
+	secrets []keys.Tagger // from the present one back; none under protocol 3, where older gateways must derive the same keys
 	lost    []keys.MemoPublic
 }
 
@@ -40,10 +40,21 @@ func (s *Service) naming(ctx context.Context) (*naming, error) {
 	if p := s.memos.CheckKey(); p != nil {
 		return nil, p
 	}
-	n.secrets, err = s.Client.OwnMemoKeys()
-	n.lost = slices.DeleteFunc(s.Client.MemoKeys(s.Processor), func(public keys.MemoPublic) bool {
-		return slices.ContainsFunc(n.secrets, func(secret *keys.MemoPrivate) bool { return secret.Public() == public })
-	})
+	own, err := s.Client.OwnMemoKeys()
+	for _, key := range own {
+		n.secrets = append(n.secrets, key.Tagger())
+	}
+	for _, public := range s.Client.MemoKeys(s.Processor) {
+		isIts := func(t keys.Tagger) bool { return t.Public == public }
+		if slices.ContainsFunc(n.secrets, isIts) {
+			continue
+		}
+		if at := slices.IndexFunc(s.memos.Kept, isIts); at >= 0 {
+			n.secrets = append(n.secrets, s.memos.Kept[at])
+		} else {
+			n.lost = append(n.lost, public)
+		}
+	}
 	return n, err
 }
 
@@ -92,7 +103,7 @@ func (n *naming) of(t *iso20022.Transaction) names {
 	mark := func(public keys.MemoPublic) ledger.Key {
 		return iso20022.KeyLike(plain, canon.Sum("message-mark", public[:], visible))
 	}
-	m.mark = mark(n.secrets[0].Public())
+	m.mark = mark(n.secrets[0].Public)
 	for _, public := range n.lost {
 		m.lostMarks = append(m.lostMarks, mark(public))
 	}
@@ -156,7 +167,7 @@ func (s *Service) appendChain(entries []ledger.Entry, t *iso20022.Transaction, m
 	}
 	e := t.Entry
 	e.Key, e.Condition = m.key, &ledger.Condition{Free: m.others(), Shared: m.mark, Era: era}
-	s.encrypt(&e, e.To.Processor, &t.Details)
+	s.memos.Encrypt(&e, e.To.Processor, t.Details.Encode(), t.Identity())
 	return append(entries, e)
 }
 

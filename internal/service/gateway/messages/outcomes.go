@@ -106,7 +106,7 @@ func (x *exchange) loggedAs(ctx context.Context, result client.Result, next []ui
 
 // note gives a payment or a return the status of its result.
 //
-// One that is sent again always meets a conflict, since its memo has a fresh nonce, and its hold may be counted from another
+// One that is sent again often meets a conflict, since its memo has parts of its header, and its hold may be counted from another
 // moment. The digest in the logged memo then tells whether it is the same transaction.
 func (x *exchange) note(ctx context.Context, i int, result client.Result, next ...uint64) {
 	t := &x.transactions[i]
@@ -127,7 +127,7 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		details, read := x.decrypt(&logged, result.Position, x.Processor, logged.To.Processor)
 		if read && !t.Repeats(&details, result.Time) || !read && !x.mayHoldDetails(ledger.Logged{Entry: logged, Processor: x.Processor}) {
 			result.Status = client.Conflict
-		} else if !read {
+		} else if !read && !x.memos.Recognises(&logged, t.Identity()) {
 			x.noteUnread(ctx, i, result)
 			return
 		}

@@ -31,11 +31,6 @@ func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement [
 	return &Service{View: v, payments: p, memos: keyring, scheme: scheme, settlement: settlement}
 }
 
-// encrypt puts a transaction's details into its entry's memo.
-func (s *Service) encrypt(e *ledger.Entry, other ledger.ProcessorID, details *iso20022.Details) {
-	s.memos.Encrypt(e, other, details.Encode())
-}
-
 // decrypt returns the details in the memo of an entry between two processors, of which this is one.
 func (s *Service) decrypt(e *ledger.Entry, position uint64, sender, receiver ledger.ProcessorID) (details iso20022.Details, read bool) {
 	text, read := s.memos.Decrypt(e, position, sender, receiver)
