@@ -15,7 +15,10 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **The console** went on when it was too old. One with a key now stops, as an audit does. `TestTheProtocolIsSwitchedUnderLoad` has that case.
 The first try failed it, since an idle console dials nobody. A status port that names an unknown protocol now makes it ask.
 
-**Still open: the gateway.** c7b185c's stops only if it cannot lock or list its folder, or is denied a file. It passes over a bad `roster.json`, and deletes parts that it cannot decode.
-Each of those stops e0575b3 too, which must still open a folder of protocol 4. So no mark can turn away only the one. What it deletes is read from the log again.
+**The gateway, under protocol 5.** c7b185c's stops only if it cannot lock or list its folder, or is denied a file. It passes over a bad `roster.json`, and deletes parts that it cannot decode.
+So before a switched network's first block of protocol 5 is stored, `history/lock` becomes a directory. Older programs cannot open that, and newer ones lock the directory itself. No part moves, so it is done while the gateway runs.
+The real c7b185c then exited with 1, and all nine files stayed. The test is `TestOlderProgramsCannotLockAFolderThatHasSwitchedToProtocol5`.
 
-**Checked by a model that did not write it.** The argument holds under protocol 4, but not under 5, which e0575b3 cannot run either. With a plain file in place of `history`, the gateway of c7b185c exited and deleted nothing. Making that change at the switch is untried.
+**Still open: under protocol 4.** e0575b3 must still open such a folder. The two programs lock and list it with the same code, and each error of a read that stops c7b185c stops e0575b3 too.
+So no state of the folder turns away only the one. With the same mark, e0575b3 exited as well. What c7b185c deletes is read from the log again.
+`test/known/scripts/promises/known-110-old-gateway-on-a-switched-folder.py` shows it, and its control switches to 5.

@@ -8,10 +8,21 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** Recalls and inquiries get `PDNG` `NARR`, with advice to name the payment by its UETR or to give `--former-key-file`.
 
-The rest is not mended. A gateway without the former key knows no more of the old entries than a validator does. If it could tell whether a `TxId` was used, or whether a message is the logged one, a validator could confirm a guess of either, which protocol 4 promises that it cannot. Only a copy of the secret helps, and that is `--former-key-file`.
+The first test was `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`. The rest was thought to have no fix, until a model that checked the argument saw that the data folder can outlast the key.
 
-**Test.** `TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced`.
+| What the folder could keep | Verdict |
+|---|---|
+| The memo key | Every backup of the folder would read all memos, later ones too |
+| That key, encrypted to the next | Validators cut the old key off when it is replaced, so its gateway may never learn the next. A stopped one learns nothing |
+| An index of each transaction's plain hash and digest | It grows with the log, and needs a decryption for each entry, and its own horizon |
+| The secret from which keys are derived, which decrypts nothing | Chosen: 96 bytes for each key |
 
-**Cost.** Without the former key, a recall that names an unknown payment by only its `TxId` stays `PDNG`.
+**Second fix.** The folder keeps that secret, a *tagger*, for each memo key that the gateway has held. With it, a used `TxId` is found. And a memo's nonce now has a tag of the transaction, or in JSON of the text, so a retry is recognised without reading the memo.
+Readers take any nonce. JSON memos change theirs only under protocol 5, so that until then a retry has the bytes that e0575b3 gave it.
 
-**Checked by a model that did not write it.** The argument holds only if the data folder is lost too. A private index there of each transaction's plain hash, digest and position would outlast the key. That is untried.
+**Tests.** `TestAGatewayThatKeepsItsFolderKnowsItsTransactionsAfterAKeyIsLost` and `TestATaggerRecognisesOnlyItsOwnSubjects`.
+
+**Cost.** Whoever has a copy of the folder can confirm a guess of a `TxId`, or of a whole memo. Two texts for one entry share a nonce with a chance of 2^-48, where it was 2^-96.
+
+**Left, with no fix.** If every folder is lost with the key, a gateway knows no more than a validator does. If it could tell whether a `TxId` was used, a validator could confirm a guess, which protocol 4 promises that it cannot.
+`test/known/scripts/promises/known-113-lost-key.py` shows that, and its control keeps the folder. What only a memo's text says needs the key too: a memo that was logged without a tag, a payee's reasons, and the details of a payment to this processor.

@@ -17,7 +17,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 | A revoked token under Kubernetes | The stronger: deleting the pod is part of revoking |
 | Clocks | The stronger: only over a third of them can stop the log |
 | Lying leaders of the seal and of a committee | The bound holds for the gateway and the Go client, which take committees in turn |
-| A retry's first answer, and a used `TxId` | They hold with the former keys. What happens once those are lost is bug 113 |
+| A retry's first answer, and a used `TxId` | They hold with the former keys, or with a data folder from their time. Once both are lost, privacy rules the stronger one out: see bug 113 |
 | A suspended processor's holds, old receipts, the longest hold, the cost of faults | The product was right |
 | Going back to c7b185c | That program cannot be changed, so the general rule names it |
 | The longest request | 45 s is its wait, and the answer can take 4 s more. The advice for proxies stays. A shorter wait is not safe: a client of e0575b3 repeats a request only if it was held for 45 s |

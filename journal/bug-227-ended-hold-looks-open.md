@@ -13,3 +13,9 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 **Cost.** Two postings for ever for each hold with a dated key.
 
 **Replaced test.** TestOnlyHoldsWithUndatedKeysOutlastTheHorizon required the fault, and became `TestOnlyHoldsOutlastTheHorizon`. A model that read both found it as strict.
+
+**Older folders.** A return could still stay `PDNG` on a folder of e0575b3. The gateway now searches the log for an end that its index lacks, as it does for old returns, and keeps what it has read for the next.
+Reading the whole folder again at the first start was not chosen, since that loses it where validators have pruned. On a folder that the real e0575b3 wrote, the returns of an accepted, a refused and an open hold got `ACSC`, `AM09` and "still a hold", where all three had been pending for good.
+The test is `TestTheEndOfAHoldIsFoundInTheLog`. The search takes as long as reading the log back to the hold.
+
+`PDNG` with advice remains if no validator has those blocks, and for a camt.029 whose recall such a folder has forgotten. Searching for recalls in the same way is untried.

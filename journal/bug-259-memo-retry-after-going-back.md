@@ -6,11 +6,11 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cause.** Later releases log a memo encrypted. c7b185c compares the logged bytes with the request's text.
 
-**Why it is not fixed.** The answer is computed by c7b185c from the log and the request alone, and is `committed` only if the log has the text itself.
-So the only change that a later release can make is to log memos in the clear under protocol 3. Every validator would then read what e0575b3 promises to hide, and that cannot be undone.
+**Ways that fail.** c7b185c says `committed` only if the log has the text itself. Logging memos in the clear under protocol 3 would show validators what e0575b3 promises to hide. Refusing them would stop programs that send them today.
 
-Nothing is paid twice, and a look-up of the key gives the first result. A sender that may go back can set `raw_memo`.
+**Fix.** A block with such a memo marks a validator's folder, as one does that c7b185c cannot decode ([110](bug-110-going-back-after-a-failed-switch.md)). That program then exits and deletes nothing.
+Its gateway connects only to its own validators, so it never sees such a log, even if it goes back alone.
 
-**Test.** `test/known/scripts/leads/memo-retry-conflicts-after-going-back.py`, which is expected to fail.
+**Test.** `TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete`. In the finder's script, the real c7b185c now refuses the folder. Without the memo it still goes back, after a pacs.008 too.
 
-**Checked by a model that did not write it.** The argument holds for memos that are already logged. Under protocol 3 a gateway could refuse new transfers with encrypted memos, at the cost of having none until the switch. That is untried.
+**Cost.** A network cannot go back to c7b185c once any processor has sent an encrypted memo in JSON. A validator that has only ever run e0575b3 has no such mark.

@@ -12,6 +12,12 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cost.** A token file that is unusable for a moment revokes every token, so what waited then must be sent again.
 
-**Left.** An entry that was signed into a bundle, or forwarded, before the revocation may still be logged. A validator that has the bundle needs nothing more from the gateway.
-
 The second test was seen to fail without the fix.
+
+**Bundled entries.** A gateway that was cut off had signed a transfer at once, and first sent it after the revocation. Now a withdrawal that finds an entry in a bundle, or forwarded, stops sending it and empties the queues of the links.
+The writer takes a new generation, which voids every copy, and then drops the entry. It signs that swap before it gives up the old generation, so an HSM that is down stops nobody else's payments. In that case the bundle goes on.
+
+The tests are `TestAWithdrawnEntryThatWasBundledOrForwardedIsVoided` and `TestAWithdrawalKeepsTheGenerationWhileTheKeyCannotSign`. The finder's script no longer pays.
+Other tokens' entries wait one seal more, and a forwarder becomes the writer.
+
+A bundle that had left the gateway before the revocation races the swap. No gateway can prevent that: a validator that has it needs nothing more, and it may be sealed already.

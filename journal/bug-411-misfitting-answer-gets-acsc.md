@@ -8,10 +8,13 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Fix.** They are rejected, unless c7b185c may have logged them. The first fix excused every network that began with protocol 3. There, answers now take other keys than those of c7b185c, so the end of a hold shows who may have logged it. A mere question is always rejected.
 
-**Left.** On such a network, e0575b3 used the keys of c7b185c, and an acceptance has no digest. So an answer that misfits a payment which either has settled gets that payment's status.
+e0575b3 used the keys of c7b185c. But c7b185c cannot have logged anything after the first switch, so the header of the hold's end now decides for those.
+
+**Left, with no fix.** An answer that misfits a payment which either settled under protocol 3 gets that payment's status. An acceptance has no digest, so the log has the same bytes whether c7b185c took this very misfit or a sound answer.
+In the first case the retry must keep its `ACSC`. The same holds if no validator has that header's block any more. The first test below shows it.
 
 **Tests.** `TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus`, and `TestInstantPayments`, part "checks that are new".
 
-**Cost.** None.
+**Cost.** Such a misfit asks a validator for one receipt.
 
 The first test was seen to fail without the fix.

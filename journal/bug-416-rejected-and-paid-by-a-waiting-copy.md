@@ -6,20 +6,24 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Cause.** The fix of [225](bug-225-rejected-and-then-paid.md) logged only the rejections that come of a transaction's own routing.
 
-**Fix.** A rejection that may come of a header, of the time or of a missing payment first claims the next *fence* of its identifier. A sound copy needs the first fence to be free that was not logged when it arrived.
-So earlier copies end, and a later one under a corrected header is taken. A settlement account that the directory does not give rejects for good, since the very same bytes can be sound elsewhere.
+**First fix.** A rejection that may come of a header, of the time or of a missing payment first claimed a *fence* in the log. A sound copy was stopped by any fence that was logged after it arrived.
+A settlement account that the directory does not give rejects for good, since the very same bytes can be sound elsewhere.
 
-Rejecting all of these for good was not chosen. The guide lets a sender correct a header and keep its identifiers, and [412](bug-412-corrected-file-stays-rejected.md) came of breaking that.
+Models that tested this found four holes. A rejection for good met an older fence, and was told without being logged. Copies in the sockets of a paused gateway counted as new.
+After pauses of over a second were allowed for, one of 0.25 s still paid 22 of 50 rejected payments. And answers had no fence at all.
+The mistake was to guess from the time of its arrival when a request was sent.
 
-**Test.** `TestNoWaitingCopyTakesEffectAfterARejection`.
+**Fix.** A transaction's fence is now closed or open, by a series of claims. A rejection is told once it is closed. A sound copy that finds it closed only opens it, and gets `PDNG` with the advice to send it again.
+A sender that has corrected its header does so. A delayed request does not, however long it was delayed, and wherever. A pacs.002 has the same fence, also if it is rejected because its message contradicts itself.
+A rejection for good no longer looks at fences. The time of arrival still counts, so copies that a pause or a proxy releases together do not open the fence for one another.
 
-A model that tested this fix found two holes. A rejection for good met an older fence, and was told without being logged. It is now named again: `TestARejectionIsLoggedThoughAFenceCameFirst`.
-And copies that lay in the sockets of a paused gateway counted as new. For 2 s after a pause, they now count as sent before it: `TestRequestsThatAreReadAfterAPauseCountAsSentBeforeIt`.
+A fence belongs to a transaction's contents, and no longer to its identifier. Otherwise every corrected date would cost a `PDNG`.
 
-**Left.** A copy that a proxy or the network delays cannot be told from a corrected one. Answers have no fence, so a waiting acceptance can settle after a faulty one was rejected.
+**Tests.** `TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain`, `TestNoWaitingCopyTakesEffectAfterARejection`, `TestARejectionIsLoggedThoughAFenceCameFirst` and `TestRequestsThatAreReadAfterAPauseCountAsSentBeforeIt`.
+With short pauses, 0 of 1,250 rejected payments were then paid, and the waiting acceptance settled nothing.
 
-**Cost.** An entry and a seal for each such rejection, and one more look into the index for each message. A corrected message gets `PDNG` once at a gateway that has yet to see the rejection. A gateway of e0575b3 ignores fences.
+**Cost.** An unchanged transaction under a corrected header gets `PDNG` once more, and a second claim. Each answer looks into the index once more. A gateway of e0575b3 ignores fences.
 
-The first test was seen to fail without the fix.
-
-**Tried again.** A gateway that was paused for 0.25 s still paid 22 of 50 rejected payments. Only a gap of over a second is noticed, and a fence is logged sooner. That is open. Counting every request as sent a second earlier, unless this gateway made the fence, is untried.
+**Left, with no fix.** Two copies that are both delayed past the rejection, of which the second arrives after the first was answered, are paid. A gateway then gets the same bytes at the same times as from a sender that corrects its header and follows `PDNG`.
+The guide has always promised that this sender is paid, so no rule can stop the one and serve the other. Rejecting for good broke that promise in [412](bug-412-corrected-file-stays-rejected.md). `CreDtTm` does not help, since a corrected message may keep it.
+`test/known/scripts/iso/two-delayed-copies-pass-a-fence.py` shows it.

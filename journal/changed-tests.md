@@ -384,3 +384,9 @@ The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its ch
 
 - `TestAPageThatIsDamagedEverywhereIsJoinedFromItsRemains` finds its damage by a read, where it waited for a patrol. A patrol now mends that page from its blocks, so the test would not reach the joining.
 - The tests that need a second log give each copied folder a true stamp, as a snapshot has, where they deleted the stamp. A copy without one is now doubted.
+
+## Fences and revoked tokens
+
+- `TestARevokedTokenSubmitsNoMoreReturns` required that the 256 bundled returns of a revoked token are paid, which is bug 304. It now requires that no more than those are.
+- In `TestInstantPayments`, a camt.029 that got `AG09` was required to take effect when the same bytes came again, which is bug 416. It must now get `PDNG` first, and then `ACTC`.
+- The scripts of bugs 110 and 113 show what is left of them, and their controls show what is fixed.

@@ -28,14 +28,11 @@ func init() {
 // Scripts is the list. A fix takes its script off it.
 var Scripts = []Script{
 	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
-	{Bug: 259, Path: "leads/memo-retry-conflicts-after-going-back.py", Old: true},
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 125, Path: "stress/known-125-thawed-validator-is-needed.py", Heavy: true},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
 	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
-	{Bug: 416, Path: "iso/rejected-answer-settles.py"},
-	{Bug: 416, Path: "iso/short-pause-passes-a-fence.py"},
-	{Bug: 304, Path: "iso/revoked-token-still-pays.py"},
+	{Bug: 416, Path: "iso/two-delayed-copies-pass-a-fence.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }

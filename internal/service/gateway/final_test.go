@@ -147,6 +147,10 @@ func (b *banks) testMisdirectedHolds(t *testing.T) {
 	want(t, "the open one, after a reader has passed it", fmt.Sprint(report.statuses(), " ", submissions()), "PDNG 0")
 	b.receive(t, payee, before-1, "E-414")
 	want(t, "after one who may pay", fmt.Sprint(b.send(t, b.payer, open).statuses(), " ", submissions()), "RJCT AC01 1")
+	recall := sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlClrSysRef", position), "CXL-1", "CXL-414",
+		"</TxInf>", tag("OrgnlTxRef", tag("CdtrAcct", tag("Id", tag("IBAN", iban))))+"</TxInf>")
+	want(t, "a recall of the accepted one", b.send(t, b.payer, recall).statuses(), "ACTC")
+	want(t, "its accounts", b.receive(t, reader, position, "CXL-414").all("IBAN"), "")
 }
 
 func (b *banks) testReturnWithoutAnAccessLog(t *testing.T) {

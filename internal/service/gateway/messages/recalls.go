@@ -112,6 +112,8 @@ func (s *Service) noticeOf(ctx context.Context, notice *iso20022.Payment) ([]byt
 	}
 	if c.Answer != "" {
 		payment.ShowToPayer()
+	} else if s.misdirected(payment) {
+		payment.ShowOnlyTheLedgersAccount()
 	}
 	return s.scheme.Notice(c, notice, payment)
 }
