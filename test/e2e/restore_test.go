@@ -36,6 +36,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -166,6 +167,7 @@ func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring
 			noError(t, errors.Join(linkDisk(r.original, node.DataDir), store.Create(own, store.Options{Owner: &node.ID})))
 			mark, err := os.ReadFile(filepath.Join(own, "validator"))
 			noError(t, errors.Join(err, os.WriteFile(filepath.Join(node.DataDir, "validator"), mark, 0o600)))
+			noError(t, stamp.Adopt(node.DataDir, node.ID)) // or it counts as a copy, since its files are younger than its blocks
 		}
 		noError(t, errors.Join(key.Write(node.Key), node.Write(path+".toml")))
 		r.Validators = append(r.Validators, devnet.Validator{
