@@ -15,10 +15,15 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 One part, `follow.Witness`, now holds every header that a client knows against all that it hears. It replaces three separate checks.
 
-**Not built.** A sync before each answer would add a disk's wait to every payment, to cover a gateway's loss of power in the last second before a fleet is set back.
-Holding a feed until the higher cursor is reached needs unbounded memory. So two logs that were sealed side by side can still feed it until then.
+**A loss of power** took the last second's seals, and could tear the only one. Each is now durable before the answers leave, in one of two slots by turns.
+
+**Two logs that were sealed side by side** show no difference in time or position, and still fed a lagging feed. A Go feed now gets nothing until the index's header is proved.
+Beyond 32 MiB it reads those blocks again, as for [bug 111](bug-111-true-return-shown-as-a-payment.md). A gateway's history takes them at once, as before.
+
+**No fix.** A gateway that has lost its folder has the same inputs as a new one, apart from its anchor, which it compares. And nothing can be compared with a header that every validator that answers has pruned.
 
 **Tests.** `TestTheLastSealAloneShowsASecondLog`, `TestALaggingFeedGetsNothingOfASecondLog` and `TestAnOldStoredLogIsPassedOverOnlyIfMostHavePrunedIt` failed before the fix.
 `TestARestartedConsoleRemembersWhatItHasShown` did too. `TestTheLastSealOutlivesAKillAndNeverGoesBack` covers the file.
+`TestAKeptSealIsOnTheDisk` and `TestALaggingFeedWaitsForTheHeaderThatTheIndexHas` were seen to fail without their parts.
 
-**Cost.** One small write for each block, and a sync each second beside the answers.
+**Cost.** A block's answers wait for one small synced write.

@@ -7,9 +7,11 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **An acceptance lapsed at a gateway that was cut off.** A cut took 10 s to notice. Now, if a payment has less than that left, 4 s without a seal send the payee to its standby.
 `TestAnAcceptanceIsGivenBackBeforeItsPaymentLapses` fails without that. The cost is an earlier `PDNG` in a short stall. An idle log is silent for 2 s, so a payment with under about 5 s left still lapses.
 
-The other three are not mended.
+**A quiet consumer got 410 having missed nothing.** The history now keeps the position of the last event that it has forgotten, in the file `lull`, and serves events from there.
+A gateway that skips blocks keeps that position if the running hashes in its tip have not moved. `TestAConsumerThatHasMissedNothingGoesOn` failed before. It costs one small synced file whenever segments are forgotten.
+A gateway that has lost its folder, or has skipped an entry of its processor that is no event, still gives 410: it could know better only by reading the blocks that a horizon is meant to spare it.
 
-- **A gateway that is restarted in a stall gives 503 for a finished period.** Its folder may be old, or of another log, and only a fresh seal shows which.
-- **The return of an old payment has no bound in time.** A gateway that has forgotten the earlier returns must read the log back to the payment, or risk returning too much.
-- **A quiet consumer can get 410 having missed nothing.** The gateway would have to store the position of the last event that it forgot, which was not tried. One that has skipped blocks cannot know at all.
-  `TestAConsumerThatHasMissedNothingGoesOn` is expected to fail.
+The other two have no fix that keeps the answers true.
+
+- **A gateway that is restarted in a stall gives 503 for a finished period.** Its folder may be of another log. If it hears no quorum, a stalled fleet and one that was restored and is cut off look the same to it, and only in the first is the folder true.
+- **The return of an old payment has no bound in time.** Its verdict depends on every block since the payment, and nothing sealed sums those up. A gateway must either keep a record for each old payment, which a horizon forbids, or read them all.

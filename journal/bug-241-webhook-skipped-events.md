@@ -10,8 +10,11 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **What failed.** The first fix took `after = 0` for no setting, remembered only the last stretch, and took two receivers that share a secret for one.
 
-**What remains.** A snapshot of a volume keeps its inodes. With the same secret and another URL it is, byte for byte, a gateway whose receiver has moved, which must keep its cursor. A cursor of e0575b3 has no notes. It goes back to `after` if it has never sent an event, and is otherwise taken as it is.
+**Snapshots** keep their inodes, so the cursor also notes the machine's name and the folder's path. A whole machine that is cloned, keeps its name and its secret, and gets another URL is, in every input, a gateway whose receiver has moved. The guide promises that one its cursor.
 
-**Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared` and `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`. Each was seen to fail with its part of the fix taken out.
+**A cursor of e0575b3** has no notes. If there is an `after`, it goes back to its last message, which repeats nothing, and notes that `after` for a later correction.
+One case has no fix: the log passed a wrong `after`, events were sent, and `after` was corrected, all before the upgrade. Both files are then byte for byte those of a sound webhook. Deleting the cursor sends the events.
 
-**Cost.** Changing the URL and every secret at once repeats the events. So does changing either while moving the folder. A file that has `after = 0` after a higher one now gets the events that were passed over.
+**Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared`, `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`, `TestACursorInASnapshotHoldsOnlyForTheVerySameReceiver` and `TestACursorWithoutNotesPassesNothingThatWasNeverSent`. Each was seen to fail with its part of the fix taken out.
+
+**Cost.** Changing the URL and every secret at once repeats the events. So does changing either while moving the folder, or renaming its machine. A file that has `after = 0` after a higher one now gets the events that were passed over.

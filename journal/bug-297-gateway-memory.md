@@ -13,5 +13,9 @@ A token's large bodies wait their turn beyond 48 MiB. Holds are kept in sorted p
 
 **Cost.** A burst of large memos gets 429 sooner.
 
-**Left.** The same sixteen clients now bring it to about 400 MB, and to 586 with the first rule alone. Several tokens, or bodies that state no length, can still take more.
-An open hold takes about 45 bytes, and the four million now bring it to 365 MB. Only the payers' quotas bound their number.
+The same sixteen clients now bring it to about 400 MB, and to 586 with the first rule alone. An open hold takes about 45 bytes, and the four million now bring it to 365 MB.
+
+**Several tokens, or bodies that stated no length,** could still take more. Such a body now counts from when it proves large, and all tokens together have 80 MiB.
+`TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` fails without either. Beyond that sum, a large body gets 429.
+
+**Left.** Only the payers' quotas bound the number of open holds.

@@ -390,3 +390,7 @@ The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its ch
 - `TestARevokedTokenSubmitsNoMoreReturns` required that the 256 bundled returns of a revoked token are paid, which is bug 304. It now requires that no more than those are.
 - In `TestInstantPayments`, a camt.029 that got `AG09` was required to take effect when the same bytes came again, which is bug 416. It must now get `PDNG` first, and then `ACTC`.
 - The scripts of bugs 110 and 113 show what is left of them, and their controls show what is fixed.
+## Quiet consumers
+
+- `TestAHistoryWithAHorizonAgreesWithAWholeOne` required 410 just below the floor, even where no event was missed. It requires it just below the last forgotten event, and `TestAConsumerThatHasMissedNothingGoesOn` checks both sides.
+- The test of a webhook's cursor without notes required that one which had sent events stay where it was. `TestACursorWithoutNotesPassesNothingThatWasNeverSent` requires that it go back to its last message.

@@ -9,18 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
+	"syscall"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// sealSyncEvery bounds what a loss of power takes from a SealFile.
-const sealSyncEvery = time.Second
+// sealSlot is the offset of a SealFile's second slot. The two take turns, so a write that is torn spares the seal before it.
+const sealSlot = 32 << 10
 
-// SealFile keeps the highest seal that a program has answered from. Each is written before the answers leave, so a kill loses none.
-// No answer waits for a sync. It is safe for concurrent use.
+// SealFile keeps the highest seal that a program has answered from. Each is durable before the answers leave. It is safe for concurrent use.
 type SealFile struct {
 	path    string
 	network canon.Hash
@@ -28,8 +27,9 @@ type SealFile struct {
 
 	mu      sync.Mutex
 	last    *proof.Sealed
+	next    int  // the offset of the slot that does not have the highest
+	listed  bool // the file's name is known to be durable
 	failing bool
-	syncing *time.Timer // nil unless a sync is due
 }
 
 // OpenSeal reads a seal's file. One that is missing, torn or of another network holds none.
@@ -39,14 +39,24 @@ func OpenSeal(path string, network canon.Hash, log *slog.Logger) (*SealFile, err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if len(data) > 4 {
-		body, s := data[4:], new(proof.Sealed)
-		body = body[:min(len(body), int(binary.BigEndian.Uint32(data)))]
-		if canon.Decode(body, s) == nil && bytes.HasPrefix(data, f.record(s)) {
-			f.last = s
+	for _, offset := range [...]int{0, sealSlot} {
+		if s := f.parse(data[min(offset, len(data)):]); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
+			f.last, f.next = s, sealSlot-offset
 		}
 	}
 	return f, nil
+}
+
+func (f *SealFile) parse(slot []byte) *proof.Sealed {
+	if len(slot) <= 4 {
+		return nil
+	}
+	body, s := slot[4:], new(proof.Sealed)
+	body = body[:min(len(body), int(binary.BigEndian.Uint32(slot)))]
+	if canon.Decode(body, s) != nil || !bytes.HasPrefix(slot, f.record(s)) {
+		return nil
+	}
+	return s
 }
 
 // record is a length, the seal and a checksum. The rest of a longer one may follow it in the file.
@@ -74,33 +84,25 @@ func (f *SealFile) KeepSeal(s *proof.Sealed) {
 		return
 	}
 	f.last = s
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600) // each time, so that it comes back if it is deleted
-	if err == nil {
-		_, err = file.WriteAt(f.record(s), 0)
-		err = errors.Join(err, file.Close())
-	}
+	err := f.write(f.record(s))
 	if err != nil && !f.failing {
 		f.log.Warn("the last seal cannot be saved, so after a crash a second log might pass unnoticed", "error", err)
 	}
-	if f.failing = err != nil; f.syncing == nil {
-		f.syncing = time.AfterFunc(sealSyncEvery, f.Sync)
+	if f.failing, f.listed = err != nil, err == nil; err == nil {
+		f.next = sealSlot - f.next
 	}
 }
 
-// Sync makes the last seal durable, as far as the disk allows. The next seal replaces one that it has failed on.
-func (f *SealFile) Sync() {
-	synced := f.LastSeal()
-	if file, err := os.OpenFile(f.path, os.O_WRONLY, 0); err == nil {
-		if err := errors.Join(file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(f.path))); err != nil {
-			f.log.Warn("the last seal cannot be synced", "error", err)
-		}
+// write opens the file each time, so that it comes back if it is deleted.
+func (f *SealFile) write(record []byte) error {
+	_, missing := os.Stat(f.path)
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600) // a whole sync would wait for other files' writes
+	if err != nil {
+		return err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.syncing != nil && f.last != synced {
-		f.syncing.Reset(sealSyncEvery)
-	} else if f.syncing != nil {
-		f.syncing.Stop()
-		f.syncing = nil
+	_, err = file.WriteAt(record, int64(f.next))
+	if err = errors.Join(err, file.Close()); err != nil || f.listed && missing == nil {
+		return err
 	}
+	return durable.SyncDir(filepath.Dir(f.path))
 }

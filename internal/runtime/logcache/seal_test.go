@@ -1,6 +1,7 @@
 package logcache
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,7 +18,6 @@ func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(f.Sync)
 		return f
 	}
 	long := &fleet.Seal(fleet.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 1))).Sealed
@@ -27,6 +27,14 @@ func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
 	open(1).KeepSeal(long)
 	if last := open(1).LastSeal(); last == nil || last.Header != short.Header || open(2).LastSeal() != nil {
 		t.Fatalf("it has %v, and for another network %v", last, open(2).LastSeal())
+	}
+	both, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	both[bytes.Index(both, open(1).record(short))+9] ^= 1
+	if err := os.WriteFile(path, both, 0o600); err != nil || open(1).LastSeal() == nil || open(1).LastSeal().Header != long.Header {
+		t.Fatalf("a torn write has cost the seal before it: %v", err)
 	}
 	for at := range open(1).record(short) {
 		torn := open(1).record(short)

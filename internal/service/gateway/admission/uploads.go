@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -34,15 +35,47 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 		return value, p
 	}
 	defer who.GiveBack(Uploads, 1)
-	if size := r.ContentLength; size > smallBody {
-		if p := who.Await(turn, BodyBytes, size); p != nil {
-			return value, p
-		}
-		context.AfterFunc(r.Context(), func() { who.GiveBack(BodyBytes, size) })
+	body := &chargedBody{Reader: http.MaxBytesReader(nil, r.Body, api.MaxBody), turn: turn, who: who.Share}
+	if r.ContentLength <= smallBody || body.charge(r.ContentLength) {
+		value, p = parse(body)
 	}
-	value, p = parse(http.MaxBytesReader(nil, r.Body, api.MaxBody))
+	body.settle(r)
+	p = cmp.Or(body.refusal, p)
 	if p == nil { // it may have been revoked while the body came
 		_, p = who.gate.authenticate(r)
 	}
 	return value, p
+}
+
+// chargedBody takes BodyBytes for a large body. One that states no length counts as the largest from when it proves large until it ends.
+type chargedBody struct {
+	io.Reader
+	turn        context.Context
+	who         *Share
+	read, taken int64
+	refusal     *api.Problem
+}
+
+func (b *chargedBody) charge(size int64) bool {
+	if b.refusal = b.who.Await(b.turn, BodyBytes, size); b.refusal == nil {
+		b.taken = size
+	}
+	return b.refusal == nil
+}
+
+func (b *chargedBody) Read(into []byte) (int, error) {
+	if b.read > smallBody && b.taken == 0 && (b.refusal != nil || !b.charge(api.MaxBody)) {
+		return 0, b.refusal
+	}
+	n, err := b.Reader.Read(into)
+	b.read += int64(n)
+	return n, err
+}
+
+// settle keeps only the body's true length, until the request is answered.
+func (b *chargedBody) settle(r *http.Request) {
+	if kept := min(max(b.read, r.ContentLength), b.taken); b.taken > 0 {
+		b.who.GiveBack(BodyBytes, b.taken-kept)
+		context.AfterFunc(r.Context(), func() { b.who.GiveBack(BodyBytes, kept) })
+	}
 }

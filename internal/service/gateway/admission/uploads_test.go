@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -36,6 +37,33 @@ func TestLargeBodiesWaitUntilEarlierOnesAreAnswered(t *testing.T) {
 		}
 		if answer(); !reads(t.Context(), api.MaxBody) {
 			t.Error("their answers made no room")
+		}
+	})
+}
+
+func TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, body := NewPool(defaultLimits(100)), make([]byte, api.MaxBody/2)
+		taken := func(size int) (count int) {
+			ctx := context.WithValue(t.Context(), callerKey{}, &caller{Share: pool.NewShare("payer")})
+			for range 16 {
+				var in call.Upload
+				in.Request = httptest.NewRequestWithContext(ctx, http.MethodPost, "/", io.MultiReader(bytes.NewReader(body[:size])))
+				_, _ = Receive(ctx, &in, func(r io.Reader) (any, *api.Problem) {
+					if _, err := io.Copy(io.Discard, r); err == nil {
+						count++
+					}
+					return nil, call.TooLarge()
+				})
+			}
+			return count
+		}
+		var got [5]int
+		for i := range got {
+			got[i] = taken(len(body))
+		}
+		if got != [...]int{5, 2, 1, 1, 0} || taken(smallBody) != 16 {
+			t.Errorf("the tokens have %v large bodies at once, or small ones wait behind them", got)
 		}
 	})
 }

@@ -43,13 +43,12 @@ func (s *Service) Events(_ context.Context, in *eventsInput) (*huma.StreamRespon
 	if err != nil {
 		return nil, api.Problemf(api.InvalidParameter, "give the id of the last event that you handled, which is its position").At("Last-Event-ID")
 	}
-	if floor := s.History.Floor(); after < floor && !s.History.Rebuilding() {
-		return nil, &history.BeyondHorizon{Floor: floor}
+	first, _, err := s.History.Events(after, 1)
+	if errors.As(err, new(*history.BeyondHorizon)) {
+		return nil, err
 	}
-	if p := s.CheckCurrent(); p != nil {
-		if events, _, _ := s.History.Events(after, 1); len(events) == 0 { // what it does have is true, and is sent first
-			return nil, p
-		}
+	if p := s.CheckCurrent(); p != nil && len(first) == 0 { // what it does have is true, and is sent first
+		return nil, p
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -132,12 +132,15 @@ func TestAConsumerThatHasMissedNothingGoesOn(t *testing.T) {
 	}
 	options := f.options(0)
 	options.Horizon = time.Second
-	s, err := Open(t.TempDir(), options)
+	dir := t.TempDir()
+	s, err := Open(dir, options)
 	must(t, err)
-	defer s.Close()
+	defer func() { s.Close() }()
 	s.pace.Records = 1 << 30
 	for i, block := range f.sealer.Blocks {
-		if must(t, errors.Join(s.Append(newsOf(block)), s.endSave(true))); (len(f.sealer.Blocks)-i)%40 == 1 {
+		news := newsOf(block)
+		news.Cursor.Time += int64(time.Hour) - f.sealer.Blocks[0].Header.Time // long ago, or a restart would keep nothing
+		if must(t, errors.Join(s.Append(news), s.endSave(true))); (len(f.sealer.Blocks)-i)%40 == 1 {
 			s.beginSave(true)
 			must(t, s.endSave(true))
 		}
@@ -145,6 +148,36 @@ func TestAConsumerThatHasMissedNothingGoesOn(t *testing.T) {
 	if s.Floor() == 0 {
 		t.Fatal("nothing is forgotten")
 	}
-	_, _, err = s.Events(s.Floor()-1, 1)
-	expected.Require(t, err == nil, "it gets %v", err)
+	goesOnFrom := func(last uint64, when string) {
+		t.Helper()
+		if events, _, err := s.Events(last, 1); err != nil || len(events) != 1 || events[0].Position <= s.Floor() {
+			t.Errorf("%s, it gets %v and %v", when, events, err)
+		}
+		if _, _, err := s.Events(last-1, 1); !errors.As(err, new(*BeyondHorizon)) {
+			t.Errorf("%s, one that has missed an event gets %v", when, err)
+		}
+	}
+	lastUpTo := func(floor uint64) (last uint64) {
+		for _, block := range f.sealer.Blocks {
+			if chunks := chunksOf(newsOf(block)); len(chunks) > 0 && block.Header.Position <= floor {
+				last = chunks[len(chunks)-1].last
+			}
+		}
+		return last
+	}
+	pay := func(to string) *client.News {
+		return newsOf(f.sealer.Seal(f.writers[1].Bundle(testnet.Transfer(1<<41+uint64(len(f.sealer.Blocks)), "1:1", to, 1))))
+	}
+	goesOnFrom(lastUpTo(s.Floor()), "at first")
+	must(t, s.Close())
+	s, err = Open(dir, options)
+	must(t, err)
+	must(t, s.Append(pay("0:1")))
+	goesOnFrom(lastUpTo(s.Floor()), "after a restart")
+	for _, to := range []string{"1:2", "0:2"} {
+		skipped, next := pay(to), pay("0:1")
+		next.Start = &skipped.Cursor
+		must(t, s.Append(next))
+		goesOnFrom(lastUpTo(s.Floor()), "after skipping a payment to "+to)
+	}
 }

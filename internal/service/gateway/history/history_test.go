@@ -85,7 +85,7 @@ func must(t testing.TB, err error) {
 func newsOf(block *proof.Block) *client.News {
 	news := &client.News{Update: proof.NewProver(block).Update(0, true)}
 	news.Cursor.Height, news.Cursor.Position = block.Header.Height, block.Header.Position
-	news.Cursor.Header, news.Cursor.Time = block.Header.Hash(), block.Header.Time
+	news.Cursor.Header, news.Cursor.Time, news.Cursor.Tip = block.Header.Hash(), block.Header.Time, news.Update.Tip
 	return news
 }
 

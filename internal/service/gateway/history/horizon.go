@@ -37,9 +37,11 @@ func (s *Store) startAt(at client.Cursor) error {
 	if err != nil {
 		return err
 	}
+	lull := s.next.lullUpTo(at)
 	s.folder.Remove(s.chain()...)
 	err = s.restore(nil, nil)
-	s.next.Cursor, s.next.floor, s.next.origin = at, at, at.Height
+	s.next.Cursor, s.next.origin = at, at.Height
+	s.raiseFloor(at, lull)
 	return err
 }
 
@@ -54,7 +56,8 @@ func (s *Store) forget() {
 	}
 	if first > 0 {
 		old := v.segments[:first]
-		v.floor, v.segments = v.segments[first].From, slices.Clone(v.segments[first:])
+		s.raiseFloor(v.segments[first].From, v.lullAfter(first))
+		v.segments = slices.Clone(v.segments[first:])
 		s.publish()
 		s.folder.Remove(partsOf(old)...)
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,10 @@ func TestAHistoryWithAHorizonAgreesWithAWholeOne(t *testing.T) {
 			t.Errorf("at height %d, it keeps all after height %d", end, s.next.floor.Height)
 		}
 		var beyond *BeyondHorizon
-		if _, _, err := s.Events(floor-1, 1); !errors.As(err, &beyond) || beyond.Floor != floor {
+		events, _, err := whole.Events(0, 1<<20)
+		must(t, err)
+		forgotten := events[slices.IndexFunc(events, func(e Event) bool { return e.Position > floor })-1].Position
+		if _, _, err := s.Events(forgotten-1, 1); !errors.As(err, &beyond) || beyond.Floor != floor {
 			t.Errorf("events from before the floor gave %v", err)
 		}
 		for account := range uint32(40) {

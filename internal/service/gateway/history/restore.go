@@ -87,7 +87,7 @@ func (s *Store) load(chain []*logcache.Part) error {
 		next := &segment{Part: part}
 		err := canon.Decode(part.Layout, &next.layout)
 		if i == 0 {
-			s.next.floor, s.next.origin = part.From, next.origin
+			s.next.floor, s.next.lull, s.next.origin = part.From, s.savedLull(part.From), next.origin
 		}
 		if err == nil && (next.origin != s.next.origin || next.kind != piece && len(s.pieces) > 0) {
 			err = errors.New("it is from another life of the gateway, and does not fit the files before it")

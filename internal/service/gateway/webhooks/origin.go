@@ -1,12 +1,17 @@
 package webhooks
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 )
 
 // origin has the settings under which a cursor got where it is. Under others, its receiver may lack events that it has passed.
@@ -14,8 +19,12 @@ type origin struct {
 	// Receiver has digests of the URL's host and path, and then of each secret. Query is one of the URL's query.
 	Receiver []string `json:"receiver,omitempty"`
 	Query    string   `json:"query,omitempty"`
-	// Folder is the inode of the cursor's folder, which a copy does not have.
-	Folder  uint64 `json:"folder,omitempty"`
+	// Folder is the inode of the cursor's folder, which a copy does not have. A snapshot does, but is used beside the
+	// original, and so in another Place: that is a digest of the machine's name and the folder's path.
+	Folder uint64 `json:"folder,omitempty"`
+	Place  string `json:"place,omitempty"`
+	// Unnoted is how far a cursor without notes had come, if it has gone back from there.
+	Unnoted uint64 `json:"unnoted,omitempty"`
 	skip           // the latest
 	Earlier []skip `json:"skipped_earlier,omitempty"`
 }
@@ -34,6 +43,9 @@ func (s *sender) present() (o origin) {
 		o.Receiver = append(o.Receiver, digest(name))
 	}
 	o.Query = digest(to.RawQuery)[:8] // too short to confirm a guess of a password there
+	machine, _ := os.Hostname()       // without either, the place is only a weaker sign
+	path, _ := filepath.Abs(s.Dir)
+	o.Place = digest(machine + " " + path)
 	if folder, err := os.Stat(s.Dir); err == nil {
 		o.Folder = folder.Sys().(*syscall.Stat_t).Ino
 	}
@@ -48,7 +60,7 @@ func (o origin) sameReceiver(now origin) bool {
 	}
 	address := o.Receiver[0] == now.Receiver[0]
 	secret := slices.ContainsFunc(now.Receiver[1:], func(digest string) bool { return slices.Contains(o.Receiver, digest) })
-	if o.Folder != 0 && o.Folder != now.Folder {
+	if o.Folder != 0 && o.Folder != now.Folder || o.Place != "" && o.Place != now.Place {
 		return address && secret && o.Query == now.Query
 	}
 	return address || secret
@@ -60,14 +72,16 @@ func (s *sender) resume(file cursorFile) {
 		s.log.Warn("a webhook's cursor may be of another receiver, so its events are sent again", "file", s.cursorPath())
 		return
 	}
-	if file.Receiver == nil && file.Sending == 0 && s.After != nil {
-		file.skip = skip{0, file.After} // e0575b3 took no notes, but its cursor shows that nothing was ever sent
+	if file.Receiver == nil && s.After != nil {
+		// e0575b3 took no notes. Since its last message it has passed only what had no event, or what a higher after spared.
+		file.skip, file.Unnoted = skip{0, s.after()}, file.After
+		file.After = min(file.After, max(file.Sending, s.after()))
 	}
-	s.at = file.cursor
+	s.at, s.origin.Unnoted = file.cursor, file.Unnoted
 	for _, passed := range append(file.Earlier, file.skip) {
 		// An after that is lowered was a mistake. One that is taken out once events have followed it has done its work.
 		if s.after() < passed.To && (s.After != nil || file.After <= passed.To) {
-			s.at = cursor{After: min(passed.From, file.After)}
+			s.at, s.origin.Unnoted = cursor{After: min(passed.From, file.After)}, 0
 			return
 		}
 		s.origin.note(passed)
@@ -89,7 +103,16 @@ func (s *sender) applySettings() {
 		s.at.After = after
 	}
 	now := s.present()
-	s.origin.Receiver, s.origin.Query, s.origin.Folder = now.Receiver, now.Query, now.Folder
+	s.origin.Receiver, s.origin.Query, s.origin.Folder, s.origin.Place = now.Receiver, now.Query, now.Folder, now.Place
+}
+
+// composeNext lets a cursor that has gone back for want of notes stop at the horizon. Nearly every such cursor was sound.
+func (s *sender) composeNext(ctx context.Context) (message, error) {
+	m, err := s.compose(ctx, s.at, 0)
+	if beyond, is := errors.AsType[*history.BeyondHorizon](err); is && s.at.Sending != 0 && s.at.After < s.origin.Unnoted {
+		return message{through: min(beyond.Floor, s.origin.Unnoted)}, nil
+	}
+	return m, err
 }
 
 func (w *Webhook) after() uint64 {

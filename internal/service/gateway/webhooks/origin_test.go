@@ -1,8 +1,14 @@
 package webhooks
 
 import (
+	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 )
 
 func TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared(t *testing.T) {
@@ -47,12 +53,48 @@ func TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver(t *testing.T) {
 	}
 }
 
-func TestACursorWithoutNotesIsLoweredIfItHasSentNothing(t *testing.T) {
-	for at, want := range map[cursor]uint64{{After: 5000}: 1, {After: 5000, Sending: 4000}: 5000} {
-		s := sender{Webhook: Webhook{URL: "https://a", After: new(int64(1))}}
-		s.resume(cursorFile{cursor: at})
-		if s.applySettings(); s.at.After != want {
+// A second name for the folder has its inode, as a mounted snapshot does.
+func TestACursorInASnapshotHoldsOnlyForTheVerySameReceiver(t *testing.T) {
+	own, snapshot := t.TempDir(), filepath.Join(t.TempDir(), "snapshot")
+	if err := os.Symlink(own, snapshot); err != nil {
+		t.Fatal(err)
+	}
+	at := func(folder, url string) origin {
+		return (&sender{Options: Options{Dir: folder}, Webhook: Webhook{URL: url, Secrets: []string{"1"}}}).present()
+	}
+	if saved := at(own, "https://a"); saved.sameReceiver(at(snapshot, "https://b")) || !saved.sameReceiver(at(snapshot, "https://a")) {
+		t.Error("it is taken for another receiver's cursor, or not for its own")
+	}
+}
+
+func TestACursorWithoutNotesPassesNothingThatWasNeverSent(t *testing.T) {
+	begin := func(after int64, file cursorFile) *sender {
+		s := &sender{Webhook: Webhook{URL: "https://a", After: &after, Batch: 1}}
+		s.resume(file)
+		s.applySettings()
+		return s
+	}
+	for at, want := range map[cursor]uint64{{After: 5000}: 1, {After: 5000, Sending: 4000}: 4000, {After: 5000, Sending: 5001}: 5000} {
+		if s := begin(1, cursorFile{cursor: at}); s.at.After != want {
 			t.Errorf("%+v begins after %d", at, s.at.After)
 		}
 	}
+	upgraded := begin(5000, cursorFile{cursor: cursor{6000, 6000}})
+	if corrected := begin(50, cursorFile{cursor: upgraded.at, origin: upgraded.origin}); upgraded.at.After != 6000 || corrected.at.After != 50 {
+		t.Errorf("it begins after %d, and after %d once after is corrected", upgraded.at.After, corrected.at.After)
+	}
+	quiet := begin(1, cursorFile{cursor: cursor{5000, 4000}})
+	quiet.Source = forgetful{floor: 4500}
+	if m, err := quiet.composeNext(t.Context()); err != nil || m.through != 4500 {
+		t.Errorf("if its last message is beyond the horizon, it goes on after %d, with %v", m.through, err)
+	}
+}
+
+type forgetful struct {
+	Source
+	floor uint64
+}
+
+func (f forgetful) Read(context.Context, uint64, int) ([]api.Event, uint64, error) {
+	return nil, 0, &history.BeyondHorizon{Floor: f.floor}
 }

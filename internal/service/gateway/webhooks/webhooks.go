@@ -99,7 +99,7 @@ func (s *sender) run(ctx context.Context) {
 	defer s.save()
 	for next := (message{}); s.Source.Await(ctx, s.at.After+1) == nil; {
 		m := next
-		if m.body == nil && !s.persist(ctx, func() (err error) { m, err = s.compose(ctx, s.at, 0); return err }) {
+		if m.body == nil && !s.persist(ctx, func() (err error) { m, err = s.composeNext(ctx); return err }) {
 			return
 		}
 		if m.body != nil {
