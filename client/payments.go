@@ -100,3 +100,9 @@ func (c *Client) EndOf(ctx context.Context, hold, through uint64) (uint64, error
 	}
 	return reply.Returns.Returns[0].Position, nil
 }
+
+// HasNotice reads the log as EndOf does, for a notice between two positions that has the accounts and the reference of an entry.
+func (c *Client) HasNotice(ctx context.Context, like ledger.Entry, after, through uint64) (bool, error) {
+	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Notices(request, &like, after, through) })
+	return len(reply.Returns.Returns) > 0, err
+}

@@ -18,4 +18,4 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 Reading the whole folder again at the first start was not chosen, since that loses it where validators have pruned. On a folder that the real e0575b3 wrote, the returns of an accepted, a refused and an open hold got `ACSC`, `AM09` and "still a hold", where all three had been pending for good.
 The test is `TestTheEndOfAHoldIsFoundInTheLog`. The search takes as long as reading the log back to the hold.
 
-`PDNG` with advice remains if no validator has those blocks, and for a camt.029 whose recall such a folder has forgotten. Searching for recalls in the same way is untried.
+A recall that such a folder has forgotten is searched for in the same way: `TestANoticeIsFoundInTheLog`. `PDNG` with advice remains only if no validator has those blocks, and then nothing that this gateway can ask knows the answer.

@@ -27,3 +27,18 @@ func TestTheEndOfAHoldIsFoundInTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestANoticeIsFoundInTheLog(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	u, notice := w.start(), pay(1, 0)
+	notice.Memo, notice.RawMemo, notice.Reference = "why", true, "recall"
+	results := u.submit(notice)
+	w.run(time.Second)
+	for reference, want := range map[string]int{"recall": 1, "another": 0} {
+		notice.Reference = reference
+		u.Notices(u.request(), &notice, 1, results[0].Position)
+		if r := u.reply(u.requests); r.Err != nil || len(r.Returns.Returns) != want {
+			t.Errorf("the search for %q gives %+v, and the error %v", reference, r.Returns, r.Err)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (x *exchange) checkRecall(ctx context.Context, payment *iso20022.Payment) (
 
 func (x *exchange) checkResolution(ctx context.Context, payment *iso20022.Payment) (*iso20022.Fault, error) {
 	recall := &ledger.Entry{From: payment.From, To: payment.To, Reference: iso20022.Case{Payment: payment.Position}.Reference()}
-	find := func() (bool, error) { return x.History.HasNotice(recall, payment.Position) }
+	find := func() (bool, error) { return x.HasNotice(ctx, recall, payment.Position) }
 	recalled, err := persist(ctx, find)
 	if !recalled && err == nil {
 		if err = x.caughtUp(); err == nil {

@@ -48,12 +48,29 @@ func (v *View) searchEnd(ctx context.Context, hold, through uint64) error {
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
 	position, err := v.Client.EndOf(overtime, hold, through)
-	if errors.Is(err, client.ErrGone) {
-		return history.ErrNotIndexed
-	} else if position == 0 {
-		return err
+	if position == 0 {
+		return unlessPruned(err)
 	}
 	return &history.Forgotten{Position: position}
+}
+
+// HasNotice is that of the history, and searches the log as End does.
+func (v *View) HasNotice(ctx context.Context, like *ledger.Entry, after uint64) (bool, error) {
+	through := v.History.Position()
+	if found, err := v.History.HasNotice(like, after); !errors.Is(err, history.ErrNotIndexed) {
+		return found, err
+	}
+	overtime, _, cancel := v.Overtime(ctx)
+	defer cancel()
+	found, err := v.Client.HasNotice(overtime, *like, after, through)
+	return found, unlessPruned(err)
+}
+
+func unlessPruned(err error) error {
+	if errors.Is(err, client.ErrGone) {
+		return history.ErrNotIndexed
+	}
+	return err
 }
 
 // FirstHold returns the position of the first hold with an undated key that is payable to the processor, or zero.

@@ -2,11 +2,13 @@ package reads
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/follow"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -25,7 +27,7 @@ const (
 //
 // Any payer can fill it. It is then narrowed to what one read needs, and starts afresh once that is answered.
 type returnList struct {
-	ofEnds    bool                    // it lists the ends of holds instead
+	ofEnds    bool                    // it lists the ends of holds instead, and notices under their noticeName
 	byPayment map[uint64][]env.Return // in no order
 	size      int
 	top       proof.Mark
@@ -50,6 +52,17 @@ func (rs *Reads) Returns(request, payment, after, through uint64) {
 // End asks for the end of a hold, which the reply gives as its one return if it is logged by some position.
 func (rs *Reads) End(request, hold, through uint64) {
 	rs.search(&rs.ends, request, hold, hold, through)
+}
+
+// Notices is End for those with the accounts and the reference of an entry, after a position.
+func (rs *Reads) Notices(request uint64, like *ledger.Entry, after, through uint64) {
+	rs.search(&rs.ends, request, noticeName(like), after, through)
+}
+
+// noticeName is no position.
+func noticeName(e *ledger.Entry) uint64 {
+	sum := canon.Sum("notice", (&ledger.Entry{From: e.From, To: e.To, Reference: e.Reference}).Append(nil))
+	return 1<<63 | binary.BigEndian.Uint64(sum[:])
 }
 
 func (rs *Reads) search(list *returnList, request, payment, after, through uint64) {
@@ -140,6 +153,8 @@ func (list *returnList) add(u *proof.Update) {
 		var named uint64
 		if list.ofEnds && l.EndsHold() {
 			named = l.Hold.Position
+		} else if list.ofEnds && l.IsNotice() && l.Outcome == ledger.Posted {
+			named = noticeName(&l.Entry)
 		} else if !list.ofEnds && l.Outcome == ledger.Posted {
 			named = l.Returns
 		}
