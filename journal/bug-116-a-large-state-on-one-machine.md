@@ -9,3 +9,6 @@ All four voted within 6 s, and were complete within 53 s. The 10 s after the wip
 
 **What that leaves unshown.** The state was a twenty-fifth as large, and the load a twentieth. There were no liars, no distances and no machines of half a core.
 The balances had 48 MB, and not 1.2 GB, so a checkpoint's scan and the replay after it were short. Nothing here shows that the large run would now meet its targets.
+
+**Test.** `TestAWipedValidatorOfFullSizeVotesInTimeOnABusyMachine` is expected to fail. It gives the real pacer the full sizes beside 200,000 transfers a second: the balances and the log since take 149 s at best, against a target of 90.
+It shows only that part. No test has the repair of 40 GB of shares.

@@ -14,4 +14,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **The same in `checkpoint`.** A model that tested this fix found that the command passed on only the anchor's roster. `TestACheckpointIsFetchedInAStallAtTheAnchorsHandover` fails without its header.
 
+**A lead that did not repeat.** A model noted that an audit from a checkpoint in such a stall had another log hash than the head's. On real processes, audits from genesis and from a checkpoint
+gave equal hashes, at the handover's position and at the one before. A log hash names the block that holds the position, which is not the head if later blocks are empty. The test now checks it.
+
 **Cost.** None.

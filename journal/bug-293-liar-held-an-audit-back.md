@@ -11,6 +11,9 @@ If more validators lack a height than may lie, the console tries the heights tha
 
 **Tests.** `TestASilentLiarEarnsNoMoreTime`, `TestTheTrialOfASilentValidatorIsShort` and `TestOnePortThatOverstatesItsHeightStopsNoLookUp` fail without the fixes.
 
-**Cost.** A slow honest validator is not waited for while a quicker one serves. In a run of 150 s, 6 of 193 calls for settlement got 503, and 17 of 183 before the short trials. By reading, that is each survey, which still waits 4 s for a silent one.
+**Cost.** A slow honest validator is not waited for while a quicker one serves. In a run of 150 s, 6 of 193 calls for settlement got 503, and 17 of 183 before the short trials.
+
+**Those six** were the surveys, each of which waits 4 s for a silent validator. A follower now reads on while its survey runs, and weighs the result when that has ended.
+`TestAFollowerReadsOnWhileItsSurveyWaitsForASilentValidator` fails without that. The survey at a start, or after a stall, still comes first.
 
 **Found by CI.** `TestTheTrialOfASilentValidatorIsShort` failed in 3 runs of 24. Prompt refusals used up the short trials, so a silent validator got the whole wait. Only trials that time out now count.

@@ -3,6 +3,8 @@ package catchup
 import (
 	"testing"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // machine is a pacer beside a log of 200,000 transfers a second, on processors of which others use a share.
@@ -76,5 +78,18 @@ func TestPaceYieldsToVotersAndStillOvertakesTheLog(t *testing.T) {
 	busy = 0.9
 	if m.pass(2*time.Second, true); m.fetched != m.allowance(m.now) {
 		t.Errorf("the pace has only come back to %d", m.fetched)
+	}
+}
+
+// Before it votes it needs the balances of 150 million accounts, and the log since their scan began. This is the best case: the
+// scan has just ended, and nothing but the pace holds it up.
+func TestAWipedValidatorOfFullSizeVotesInTimeOnABusyMachine(t *testing.T) {
+	m, took := newMachine(0.9), time.Duration(0)
+	for lacking := 8*150_000_000 + 150*logRate; lacking > 0 && took < time.Hour; took += time.Second {
+		m.pass(time.Second, true)
+		lacking += logRate - m.fetched
+	}
+	if expected.Require(t, took <= 90*time.Second, "it takes %v", took); took > 3*time.Minute {
+		t.Errorf("%v is worse than the known miss", took)
 	}
 }

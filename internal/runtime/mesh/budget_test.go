@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -56,4 +57,9 @@ func TestAnHonestFrameOutlastsLiarsThatOverflowItsBudget(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFullQueuesFitInAValidatorsMargin(t *testing.T) {
+	most := arrivingBytes + arrivingAnswers*bulkLimit(ledger.DefaultParams(32, 30, 50*time.Millisecond, time.Minute)) + crowded
+	expected.Require(t, most <= 560<<20, "those of the mesh alone may take %d MiB", most>>20)
 }

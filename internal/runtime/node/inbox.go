@@ -13,6 +13,8 @@ const (
 	senderMessages = 128
 	senderBytes    = 256 << 10
 	maxOwn         = 4096
+	// Beyond crowdedBytes in all, so is a sender with anything waiting. A large fleet's shares add up to more than a validator has.
+	crowdedBytes = 32 << 20
 )
 
 // input is a message or, without one, news of a link.
@@ -38,6 +40,7 @@ type inbox struct {
 	clock   time.Duration // what had been spent on the sender served last
 	serving *sender
 	depth   int
+	bytes   int
 	closed  bool
 }
 
@@ -51,7 +54,7 @@ type sender struct {
 }
 
 func (b *inbox) full(s *sender) bool {
-	return len(s.inputs) > b.scale*senderMessages || s.bytes > b.scale*senderBytes
+	return len(s.inputs) > b.scale*senderMessages || s.bytes > b.scale*senderBytes || s.bytes > 0 && b.bytes > b.scale*crowdedBytes
 }
 
 func newInbox() *inbox {
@@ -78,7 +81,7 @@ func (b *inbox) put(in input) {
 		b.senders[key] = s
 	}
 	s.inputs, s.bytes, b.depth = append(s.inputs, in), s.bytes+in.size, b.depth+1
-	if !s.queued {
+	if b.bytes += in.size; !s.queued {
 		s.queued, s.spent = true, max(s.spent, b.clock) // silence earns no credit
 		heap.Push(&b.waiting, s)
 	}
@@ -117,7 +120,7 @@ func (b *inbox) take() (in input, ok bool) {
 		s := heap.Pop(&b.waiting).(*sender)
 		in = shift(&s.inputs)
 		b.serving, b.clock, s.bytes = s, s.spent, s.bytes-in.size
-		if !b.full(s) {
+		if b.bytes -= in.size; !b.full(s) {
 			s.room.Broadcast()
 		}
 	default:

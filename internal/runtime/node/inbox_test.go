@@ -2,9 +2,11 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestFloodDelaysOnlyItsSender(t *testing.T) {
@@ -47,4 +49,22 @@ func TestSenderOverItsShareWaits(t *testing.T) {
 		b.charge(0)
 	}
 	await(t, returned)
+}
+
+func TestAWholeFleetThatFloodsTakesLittleMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 16 << 10
+		b := newInbox()
+		defer b.close()
+		for id := range ledger.ValidatorID(960) {
+			go func() {
+				for range 2 * senderBytes / size {
+					b.put(input{from: wire.ToValidator(id), size: size})
+				}
+			}()
+		}
+		if synctest.Wait(); b.size()*size > margin/10 {
+			t.Errorf("%d MiB are waiting", b.size()*size>>20)
+		}
+	})
 }

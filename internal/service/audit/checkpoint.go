@@ -5,10 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -98,6 +102,7 @@ func (c *checkpointFile) addChunks(r *chain.Restoration) error {
 // checkpointDraft is a checkpoint's file until it is whole.
 type checkpointDraft struct {
 	*output
+	folder *flock.Flock
 	period time.Time
 	saved  bool // the saved progress names it, so it stays for the next run
 }
@@ -130,18 +135,50 @@ func (s *savedDraft) resume(folder string) (*checkpointDraft, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; delete it to go on without that checkpoint", err)
 	}
-	return &checkpointDraft{o, s.Period, true}, nil
+	return &checkpointDraft{o, share(folder), s.Period, true}, nil
 }
 
-func newCheckpointDraft(folder string) (*checkpointDraft, error) {
+// A draft is written under a shared lock on its folder. Where there are no locks, none is ever swept.
+func lockOn(folder string) *flock.Flock { return flock.New(folder, flock.SetFlag(os.O_RDONLY)) }
+
+func share(folder string) *flock.Flock {
+	lock := lockOn(folder)
+	_ = lock.RLock()
+	return lock
+}
+
+// sweepDrafts deletes what killed runs have left, unless a draft is being written. A later one makes up for a failure.
+func sweepDrafts(folder, pattern string) {
+	lock := lockOn(folder)
+	defer lock.Close()
+	if alone, _ := lock.TryLock(); alone {
+		left, _ := fs.Glob(os.DirFS(folder), pattern)
+		for _, name := range left {
+			_ = os.Remove(filepath.Join(folder, name))
+		}
+	}
+}
+
+// newCheckpointDraft names the draft after the audit's folder, if it has one, since no other audit may sweep what that will continue.
+func newCheckpointDraft(folder, state string) (*checkpointDraft, error) {
 	if err := durable.MkdirAll(folder, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(folder, "*"+draftSuffix)
-	if err != nil {
-		return nil, err
+	pattern := "unsaved-*" + draftSuffix
+	if state != "" {
+		path, err := filepath.Abs(state)
+		if err != nil {
+			return nil, err
+		}
+		pattern = fmt.Sprintf("%08x-*%s", crc32.Checksum([]byte(path), crcTable), draftSuffix)
 	}
-	d := &checkpointDraft{output: &output{file: file, limit: fileBuffer}}
+	sweepDrafts(folder, pattern)
+	lock := share(folder)
+	file, err := os.CreateTemp(folder, pattern)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d := &checkpointDraft{output: &output{file: file, limit: fileBuffer}, folder: lock}
 	d.write([]byte(checkpointHeading))
 	return d, nil
 }
@@ -154,7 +191,7 @@ func (d *checkpointDraft) finish(m *chain.Manifest) (path string, err error) {
 	if err := d.sync(); err != nil {
 		return "", errors.Join(err, d.discard())
 	}
-	return path, errors.Join(d.close(), durable.Rename(d.file.Name(), path))
+	return path, errors.Join(d.close(), durable.Rename(d.file.Name(), path), d.folder.Close())
 }
 
 const checkpointSuffix = ".checkpoint"
@@ -163,16 +200,16 @@ func (d *checkpointDraft) discard() error {
 	if d == nil {
 		return nil
 	} else if d.saved {
-		return d.file.Close()
+		return errors.Join(d.file.Close(), d.folder.Close())
 	}
-	return errors.Join(d.file.Close(), os.Remove(d.file.Name()))
+	return errors.Join(d.file.Close(), os.Remove(d.file.Name()), d.folder.Close())
 }
 
 // keepCheckpoint saves the first checkpoint that the audit sees begin in each period of the log's time.
 func (a *auditor) keepCheckpoint(done *chain.Committed) (err error) {
 	period := time.Unix(0, done.Block.Header.Time).Truncate(a.CheckpointEvery)
 	if a.Checkpoints != "" && len(done.Chunks) > 0 && done.Chunks[0].Index == 0 && period.After(a.keptPeriod) {
-		if a.draft, err = newCheckpointDraft(a.Checkpoints); err != nil {
+		if a.draft, err = newCheckpointDraft(a.Checkpoints, a.State); err != nil {
 			return err
 		}
 		a.draft.period = period

@@ -42,7 +42,7 @@ func (n *Network) SaveCheckpoint(ctx context.Context, trust proof.Trust, folder 
 	if err != nil {
 		return nil, err
 	}
-	draft, err := newCheckpointDraft(folder)
+	draft, err := newCheckpointDraft(folder, "")
 	if err != nil {
 		return nil, err
 	}

@@ -47,11 +47,15 @@ func (a *auditor) replay(ctx context.Context) error {
 		var ended shortLog
 		fault := new(Fault)
 		switch {
-		case a.done() && (err == nil || errors.Is(err, errSurveyDue)):
+		case a.done() && (err == nil || errors.Is(err, errSurveyDue) || errors.Is(err, errSurveyed)):
 		case errors.As(err, &fault) && fault.source != nil && fault.source.Reject(fault.Origin):
 			a.report.Warnings = append(a.report.Warnings, fault.Error())
 		case errors.Is(err, errSurveyDue):
 			if err := a.survey(ctx); err != nil {
+				return err
+			}
+		case errors.Is(err, errSurveyed):
+			if err := a.weighSurvey(); err != nil {
 				return err
 			}
 		case errors.As(err, &ended) && a.Until != nil:
@@ -184,6 +188,10 @@ func (a *auditor) survey(ctx context.Context) error {
 	if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
 		return err
 	}
+	return a.weighSurvey()
+}
+
+func (a *auditor) weighSurvey() error {
 	if _, err := a.compareHeads(); err != nil {
 		return err
 	}

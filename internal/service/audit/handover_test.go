@@ -19,7 +19,11 @@ func TestAnAuditReadsALogThatStallsAtItsAnchorsHandover(t *testing.T) {
 		o.Trust.Since, o.Until = handover.Mark(), &position
 		return o
 	}
-	mustAudit(t, until(blocks, blocks[4].Header.Position))
-	mustAudit(t, until(blocks, handover.Position))
+	for _, h := range []*proof.Header{&blocks[4].Header, handover} {
+		holder := blocks[slices.IndexFunc(blocks, func(b *proof.Block) bool { return b.Header.Position == h.Position })]
+		if report := mustAudit(t, until(blocks, h.Position)); report.LogHash != audit.LogHash(holder.Header.Hash(), h.Position) {
+			t.Errorf("up to block %d it reports %+v", h.Height, report)
+		}
+	}
 	_ = mustFail(t, until(slices.Concat(forged.Blocks[:5], blocks[5:]), forged.Blocks[4].Header.Position))
 }

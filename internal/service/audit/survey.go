@@ -283,3 +283,44 @@ func (n *Network) surveyPatiently(ctx context.Context, forever bool) error {
 		}
 	}
 }
+
+// sideSurvey is a follower's next survey. It runs beside the reading, which one silent validator would otherwise hold up for seconds.
+type sideSurvey struct {
+	network *Network
+	due     time.Time
+
+	cancel  context.CancelFunc
+	done    chan struct{} // nil until it has begun
+	failure error
+}
+
+// poll is called after each new block, and returns an error if the reading is to be interrupted.
+func (s *sideSurvey) poll(ctx context.Context) error {
+	if !s.network.heardCurrent() {
+		return errSurveyDue // after an outage, a new block is the sign that validators may be current again
+	}
+	if s.done == nil && time.Now().After(s.due) {
+		ctx, s.cancel = context.WithCancel(ctx)
+		s.done = make(chan struct{})
+		go func() {
+			defer close(s.done)
+			s.failure = s.network.survey(ctx)
+		}()
+	}
+	select {
+	case <-s.done:
+		if s.failure != nil {
+			return errSurveyDue
+		}
+		return errSurveyed
+	default:
+		return nil
+	}
+}
+
+func (s *sideSurvey) end() {
+	if s.done != nil {
+		s.cancel()
+		<-s.done
+	}
+}
