@@ -19,6 +19,8 @@ import (
 const (
 	// maxVerdicts bounds the payments and returns that are remembered. Beyond it all are forgotten, and judged again as needed.
 	maxVerdicts = 1 << 20
+	// Those that are cheap to reach again are forgotten whenever the payments have doubled, from fewVerdicts on. One of over manyReturns is not.
+	fewVerdicts, manyReturns = 256, 16
 	// retryGone is how long the client does not ask again for a payment that every validator has pruned.
 	retryGone = time.Minute
 )
@@ -27,6 +29,7 @@ type verdicts struct {
 	mu        sync.Mutex // also guards each returned
 	byPayment map[uint64]*returned
 	size      int
+	kept      int // payments, after the last sweep
 }
 
 // returned is the returns of one payment, up to a position.
@@ -36,6 +39,8 @@ type returned struct {
 	positions []uint64 // of the true returns, in order
 	amount    int64    // of those
 	goneAt    time.Time
+	judged    int  // transfers that name it
+	remote    bool // it has been asked about while the history lacked it
 }
 
 // IsReturn reports whether a logged entry truly gives back the payment that its field Returns names. That field is only its
@@ -48,7 +53,11 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 	if l.Returns == 0 || l.Returns >= l.Position || l.Outcome != ledger.Posted {
 		return false, nil
 	}
-	r := c.verdicts.of(l.Returns)
+	floor := uint64(math.MaxUint64)
+	if c.options.History != nil {
+		floor = c.options.History.Floor()
+	}
+	r := c.verdicts.of(l.Returns, floor)
 	for {
 		c.verdicts.mu.Lock()
 		known := *r
@@ -80,16 +89,32 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 	}
 }
 
-func (v *verdicts) of(payment uint64) *returned {
+// of is told the position after which the history has everything.
+func (v *verdicts) of(payment, floor uint64) *returned {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.byPayment[payment] == nil {
 		if v.byPayment == nil || v.size >= maxVerdicts {
-			v.byPayment, v.size = map[uint64]*returned{}, 0
+			v.byPayment, v.size, v.kept = map[uint64]*returned{}, 0, 0
+		} else if len(v.byPayment) >= max(2*v.kept, fewVerdicts) {
+			v.sweep(floor)
 		}
 		v.byPayment[payment], v.size = new(returned), v.size+1
 	}
-	return v.byPayment[payment]
+	r := v.byPayment[payment]
+	r.remote = r.remote || payment <= floor
+	return r
+}
+
+// sweep forgets what a whole history gives again, and returns that have passed beyond the horizon.
+func (v *verdicts) sweep(floor uint64) {
+	for payment, r := range v.byPayment {
+		if !r.remote && r.judged <= manyReturns && (floor == 0 || r.through <= floor) {
+			delete(v.byPayment, payment)
+			v.size -= 1 + len(r.positions)
+		}
+	}
+	v.kept = len(v.byPayment)
 }
 
 func (c *Client) readPayment(ctx context.Context, r *returned, position uint64) error {
@@ -121,7 +146,7 @@ func (c *Client) readReturns(ctx context.Context, r *returned, l *ledger.Logged,
 			c.verdicts.size++
 		}
 	}
-	r.through = max(r.through, through)
+	r.through, r.judged = max(r.through, through), r.judged+len(named)
 	return nil
 }
 
