@@ -89,6 +89,9 @@ func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPu
 	if i := sort.Search(len(counts), func(i int) bool { return counts[i].position >= position }); i > 0 {
 		before = min(counts[i-1].changes, len(changes))
 	}
+	if h, knows := c.options.History.(interface{ MemoChangesBefore(position uint64) int }); knows && len(changes) > formerMemoKeys {
+		before = max(before, min(h.MemoChangesBefore(position), len(changes)))
+	}
 	if former := changes[:before].Of(p); len(former) > formerMemoKeys {
 		return append(changes[before:].Of(p), former[:formerMemoKeys]...)
 	}

@@ -32,6 +32,21 @@ func TestAMemoIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
 	}
 }
 
+type oneChangeAtEachPosition struct{ History }
+
+func (oneChangeAtEachPosition) MemoChangesBefore(position uint64) int { return int(position) - 1 }
+
+func TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
+	c := idleClient(t)
+	c.options.History = oneChangeAtEachPosition{}
+	for i := range 200 {
+		c.memoChanges = append(c.memoChanges, ledger.MemoChange{Processor: 1, Key: keys.MemoPublic{byte(i)}})
+	}
+	if tried := c.MemoKeysAt(1, 200); !slices.Contains(tried, keys.MemoPublic{198}) || len(tried) != 1+formerMemoKeys {
+		t.Errorf("%d are tried", len(tried))
+	}
+}
+
 func TestAnAmendmentOfAProcessorsKeyIsPendingUntilNoPayerCanMissIt(t *testing.T) {
 	c, a := idleClient(t), ledger.Amendment{ProcessorKeys: []ledger.ProcessorKey{{Processor: 1}}}
 	for since, want := range map[time.Duration]Status{c.memoLag: Pending, c.memoLag + 1: Committed} {

@@ -20,6 +20,8 @@ One part, `follow.Witness`, now holds every header that a client knows against a
 **Two logs that were sealed side by side** show no difference in time or position, and still fed a lagging feed. A Go feed now gets nothing until the index's header is proved.
 Beyond 32 MiB it reads those blocks again, as for [bug 111](bug-111-true-return-shown-as-a-payment.md). A gateway's history takes them at once, as before.
 
+**A console without a key** verifies no seal. It keeps what each status port showed last, and holds that port to it after a restart: `TestARestartedConsoleWithoutAKeyRemembersWhatItHasShown`.
+
 **No fix.** A gateway that has lost its folder has the same inputs as a new one, apart from its anchor, which it compares. And nothing can be compared with a header that every validator that answers has pruned.
 
 **Tests.** `TestTheLastSealAloneShowsASecondLog`, `TestALaggingFeedGetsNothingOfASecondLog` and `TestAnOldStoredLogIsPassedOverOnlyIfMostHavePrunedIt` failed before the fix.

@@ -13,5 +13,7 @@ A model that played a faulty member found it. After 4,096 rotations, 1,000 unrea
 The log's list of memo keys has no positions, so entries from before a gateway's start are still tried with every key. That was slow because a key remembered 4,096 shared secrets,
 and one processor can have 4,097 keys. It now remembers 131,072, in up to about 16 MB: see `TestAllKeysOfOneProcessorNeedOneAgreementEach`.
 
-**Left.** Such an entry still costs one failed decryption for each key.
-The second test was seen to fail without the fix.
+Such an entry still cost one failed decryption for each key. A gateway's history now notes the position of every 32nd change, in the file `memo-keys`, so at most 64 earlier keys are tried.
+`TestThePositionsOfMemoKeysOutlastARestart` covers the file, and `TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime` was seen to fail without its use.
+
+**Left.** Events that an earlier release stored have no such notes, and a memo is still tried with every key that came after it. Both slow only the reading of old events.

@@ -3,9 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -73,8 +76,24 @@ func (c *consoleCommand) open() (*console.Console, error) {
 		if settings.Trust, err = anchors.Load(founding, slog.Default(), settings.AnchorFile, settings.RosterFile); err != nil {
 			return nil, err
 		}
+	} else {
+		settings.ShownFile = c.shownFile(genesis)
 	}
 	return console.New(settings)
+}
+
+// shownFile is empty for a user who has no folder.
+func (c *consoleCommand) shownFile(genesis *ledger.Genesis) string {
+	if c.RosterFile != "" {
+		return c.RosterFile + ".shown"
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		slog.Warn("without --roster-file, a restart forgets which log the console has shown", "error", err)
+		return ""
+	}
+	network := genesis.Hash()
+	return filepath.Join(cache, "tidewater", fmt.Sprintf("console-%x.shown", network[:8]))
 }
 
 func (c *consoleCommand) Run(ctx context.Context, out *output) error {

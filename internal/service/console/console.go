@@ -51,6 +51,8 @@ type Config struct {
 	RosterFile string
 	// AnchorFile is where an operator gives a new anchor, if the trust has run out.
 	AnchorFile string
+	// ShownFile, unless it is empty, keeps what status ports have shown.
+	ShownFile string
 	// TokenFile holds what a browser must present for a look-up. It is read for each, so a change holds at once.
 	TokenFile string
 	// Indexes are the gateways in which to search for references and UETRs: see --search in cmd/tidewater/console.go.
@@ -62,6 +64,7 @@ type Config struct {
 
 // Console is an http.Handler for the page and its data.
 type Console struct {
+	shown    shownFile
 	config   Config
 	founding *ledger.Roster
 	urls     []string // by target
@@ -107,6 +110,12 @@ func New(config Config) (*Console, error) {
 	for _, url := range slices.Concat(c.urls, config.Gateways) {
 		if err := node.CheckURL(url); err != nil {
 			return nil, err
+		}
+	}
+	if config.ShownFile != "" {
+		if err := c.recallShown(); err != nil { // a console that watches is better than none
+			config.Logger.Warn("what validators showed earlier cannot be read, so a second log might pass unnoticed", "error", err)
+			c.config.ShownFile = "" // and it is not overwritten
 		}
 	}
 	if config.Auditor != nil {

@@ -24,24 +24,25 @@ const (
 
 // landmark is enough of a header to tell that another is not of its log, in which every header is later than the one before.
 type landmark struct {
-	height, position uint64
-	time             time.Time
+	Height   uint64    `json:"height"`
+	Position uint64    `json:"position"`
+	Time     time.Time `json:"time"`
 }
 
 func (a landmark) contradicts(b landmark) bool {
-	if a.height > b.height {
+	if a.Height > b.Height {
 		a, b = b, a
 	}
-	if a.height == b.height {
-		return a.position != b.position || !a.time.Equal(b.time)
+	if a.Height == b.Height {
+		return a.Position != b.Position || !a.Time.Equal(b.Time)
 	}
-	return a.position > b.position || a.time.After(b.time)
+	return a.Position > b.Position || a.Time.After(b.Time)
 }
 
 func (a landmark) lost() error {
 	return fmt.Errorf("the validators' log contradicts the one that this console has shown, which had position %d at height %d, sealed at %s; "+
 		"payments may be missing, so stop the validators, and restart the console only once that is settled",
-		a.position, a.height, a.time.UTC().Format(time.RFC3339))
+		a.Position, a.Height, a.Time.UTC().Format(time.RFC3339))
 }
 
 // witness is a status port whose blocks are compared with its earlier ones.
@@ -94,10 +95,11 @@ func (c *Console) hear(ctx context.Context, n int) {
 
 func (c *Console) examine(ctx context.Context, w witness) {
 	if c.upholds(ctx, w.target, &w.shown) {
+		c.keepShown(w)
 		c.witnesses <- w
 		return
 	}
-	c.config.Logger.Error("a validator shows another log than it did", "url", redacted(c.urls[w.target]), "height", w.shown.height, "position", w.shown.position)
+	c.config.Logger.Error("a validator shows another log than it did", "url", redacted(c.urls[w.target]), "height", w.shown.Height, "position", w.shown.Position)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recanted = append(c.recanted, w.shown)
@@ -106,13 +108,13 @@ func (c *Console) examine(ctx context.Context, w witness) {
 // upholds reports false if a status port contradicts what it has shown, and otherwise moves that on.
 func (c *Console) upholds(ctx context.Context, target int, shown *landmark) bool {
 	var blocks []node.Block
-	if c.getJSON(ctx, target, fmt.Sprint("/blocks?after=", max(shown.height, 1)-1), &blocks) == nil && len(blocks) == 0 {
+	if c.getJSON(ctx, target, fmt.Sprint("/blocks?after=", max(shown.Height, 1)-1), &blocks) == nil && len(blocks) == 0 {
 		_ = c.getJSON(ctx, target, "/blocks?after=0", &blocks) // it has gone back, which one with an old disk may
 	}
 	for _, b := range blocks {
-		if seen := (landmark{b.Height, b.Position, b.Time}); shown.height > 0 && shown.contradicts(seen) {
+		if seen := (landmark{b.Height, b.Position, b.Time}); shown.Height > 0 && shown.contradicts(seen) {
 			return false
-		} else if seen.height > shown.height {
+		} else if seen.Height > shown.Height {
 			*shown = seen
 		}
 	}
@@ -128,10 +130,12 @@ func (c *Console) contradiction() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.recanted) >= min(2, len(c.urls)) {
-		return c.recanted[0].lost()
+	if len(c.recanted) < min(2, len(c.urls)) {
+		return nil
+	} else if c.config.ShownFile != "" {
+		return fmt.Errorf("%w, without its file %s", c.recanted[0].lost(), filepath.Base(c.config.ShownFile))
 	}
-	return nil
+	return c.recanted[0].lost()
 }
 
 func landmarkOf(h *proof.Header) landmark {

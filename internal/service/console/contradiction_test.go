@@ -72,6 +72,27 @@ func (l lastBlocks) RoundTrip(r *http.Request) (*http.Response, error) {
 	return pages{"/blocks": []*node.Block{l[r.URL.Hostname()].Load()}}.RoundTrip(r)
 }
 
+func TestARestartedConsoleWithoutAKeyRemembersWhatItHasShown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Genesis: small.Genesis, StatusURLs: []string{"a", "b"}, ShownFile: filepath.Join(t.TempDir(), "new", "shown")}
+		for i, block := range []node.Block{
+			{Height: 20, Position: 22, Time: start}, {Height: 30, Position: 40, Time: start.Add(time.Second)}, {Height: 25, Position: 30, Time: start.Add(time.Minute)},
+		} {
+			c, err := New(config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ports := lastBlocks{"a": {}, "b": {}}
+			ports["a"].Store(&block)
+			ports["b"].Store(&block)
+			c.client.Transport = ports
+			if c.hear(t.Context(), 2); (c.contradiction() != nil) != (i == 2) {
+				t.Errorf("run %d says %v", i, c.contradiction())
+			}
+		}
+	})
+}
+
 func TestItTakesTwoStatusPortsThatContradictThemselves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, err := New(Config{Genesis: small.Genesis, StatusURLs: []string{"a", "b", "c"}})

@@ -28,14 +28,14 @@ func (s *Store) raiseFloor(floor client.Cursor, lull uint64) {
 	if s.next.floor, s.next.lull = floor, lull; lull == floor.Position {
 		return
 	}
-	if err := durable.WriteFile(s.lullPath, lullRecord(lull, floor), 0o600); err != nil {
+	if err := durable.WriteFile(s.path(lullFile), lullRecord(lull, floor), 0o600); err != nil {
 		s.log.Warn("the position of the last forgotten event cannot be saved, so after a restart a quiet consumer may be refused", "error", err)
 	}
 }
 
 // savedLull returns what raiseFloor was given for a floor. Without that, the floor's own position is true too.
 func (s *Store) savedLull(floor client.Cursor) uint64 {
-	record, _ := os.ReadFile(s.lullPath)
+	record, _ := os.ReadFile(s.path(lullFile))
 	if len(record) < 8 || !bytes.Equal(record, lullRecord(binary.BigEndian.Uint64(record), floor)) {
 		return floor.Position
 	}
