@@ -60,3 +60,57 @@ func TestADistantCommitteeKeepsItsLeader(t *testing.T) {
 		}
 	}
 }
+
+// withTwoCommittees returns a cluster, the committee in which the seal's leader does not sit, and two of its members that do not lead.
+func withTwoCommittees(t *testing.T, seed uint64) (c *cluster, committee int, plain []ledger.ValidatorID) {
+	c = newCluster(t, testnet.Shape{Seed: seed, Committees: 2, Size: 4, EpochRounds: 12000, Protocol: ledger.LatestProtocol, Edit: usualRounds})
+	at := c.log.Epoch()
+	if slices.Contains(c.members(0), at.SealLeader) {
+		committee = 1
+	}
+	return c, committee, at.Plan.Committees[committee].Succession[1:3]
+}
+
+// payInEveryRound books bundles for some time, and returns the median of how many rounds were due and not sealed.
+func (c *cluster) payInEveryRound(d time.Duration) uint64 {
+	var lags []uint64
+	for range d / c.params.Round {
+		c.book(c.nextRound(), c.payment())
+		c.run(c.params.Round)
+		lags = append(lags, c.nextRound()-c.log.Epoch().Round)
+	}
+	slices.Sort(lags)
+	return lags[len(lags)/2]
+}
+
+func TestADeadCommitteeIsNotTakenForADistantOne(t *testing.T) {
+	for seed := range uint64(4) {
+		c, _, plain := withTwoCommittees(t, seed)
+		before := c.payInEveryRound(2 * time.Second)
+		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = true, true
+		const usualFence = 4 // rounds
+		if after := c.payInEveryRound(20 * time.Second); after > before+usualFence || c.events["seal_view"] > 0 {
+			t.Errorf("seed %d: the seal lags by %d rounds, and before by %d; the events are %v", seed, after, before, c.events)
+		}
+	}
+}
+
+func TestADeadCommitteeWorksOnceADistantMemberIsBack(t *testing.T) {
+	for seed := range uint64(8) {
+		c, committee, plain := withTwoCommittees(t, seed)
+		c.distance = func(from, to ledger.ValidatorID) time.Duration {
+			if from == plain[1] || to == plain[1] {
+				return 150 * time.Millisecond
+			}
+			return 0
+		}
+		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = true, true
+		c.payInEveryRound(time.Duration(1+2*seed) * time.Second)
+		c.nodes[plain[1]].dead = false
+		for bound := c.now.Add(8 * time.Second); c.log.Epoch().Stalled().Has(committee); c.payInEveryRound(c.params.Round) {
+			if c.now.After(bound) {
+				t.Fatalf("seed %d: it is still stalled; the events are %v", seed, c.events)
+			}
+		}
+	}
+}

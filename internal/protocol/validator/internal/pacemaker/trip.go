@@ -1,10 +1,12 @@
 package pacemaker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
@@ -23,30 +25,56 @@ type trips struct {
 	commits [8]time.Duration
 	next    int
 
-	starved  [ledger.MaxCommittees]int
-	needed   time.Duration // by a starved committee
-	neededAt time.Time
+	needs [ledger.MaxCommittees]need
+}
+
+// need is the trip that one committee seems to need. It may be dead instead, and then no wait helps.
+type need struct {
+	starved int
+	trip    time.Duration
+	at      time.Time
+	since   uint64 // the first round of its present run of empty slots, or 0
+	futile  bool   // the trip does not count for now
 }
 
 func (t *trips) sawCommit(took time.Duration) {
 	t.commits[t.next], t.next = took, (t.next+1)%len(t.commits)
 }
 
-// SawClosing takes in whether a slot whose batch had come was ordered.
-func (p *Pacemaker) SawClosing(committee int, ordered bool) {
-	t, grace := &p.trips, p.usual.Grace
-	if ordered {
-		t.starved[committee] = max(t.starved[committee]-1, 0)
-	} else if t.starved[committee]++; t.starved[committee] == starvedAfter {
-		t.starved[committee]--
-		t.needed, t.neededAt = max(p.trip(), 2*grace)+grace, p.env.Now
+// SawClosing takes in a sealed slot, and whether its batch had come. A committee that orders nothing for long holds up those that
+// work only briefly in every other window, in case a distant member has come back.
+func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool) {
+	n, grace, params := &p.trips.needs[slot.Committee], p.usual.Grace, p.env.Params
+	if slot.HasBatch() {
+		if n.futile {
+			*n = need{}
+		}
+		n.starved, n.since = max(n.starved-1, 0), 0
+		return
 	}
+	if came && n.starved < starvedAfter-1 {
+		n.starved++
+	} else if came {
+		n.trip, n.at = max(p.trip(), 2*grace)+grace, p.env.Now
+	}
+	n.since = cmp.Or(n.since, slot.Round)
+	long := slot.Round >= n.since+params.Window+2*params.Cycle()
+	if long && came {
+		n.trip = maxTrip * grace
+	}
+	othersWork := p.env.Log.Epoch().Stalled().Count() < int(params.Committees)
+	n.futile = long && othersWork && slot.Round%(2*params.Window) >= max(params.Window/4, params.Cycle())
 }
 
 // trip returns the estimate, or zero if the configured times will do.
 func (p *Pacemaker) trip() time.Duration {
 	t, grace := &p.trips, p.usual.Grace
-	trip := max(slices.Min(t.commits[:]), t.needed-p.env.Now.Sub(t.neededAt)/tripMemory)
+	trip := slices.Min(t.commits[:])
+	for c := range p.env.Params.Committees {
+		if n := &t.needs[c]; n.trip > 0 && !n.futile {
+			trip = max(trip, n.trip-p.env.Now.Sub(n.at)/tripMemory)
+		}
+	}
 	if trip < grace*3/2 {
 		return 0
 	}
