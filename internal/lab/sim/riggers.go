@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -17,7 +18,7 @@ func riggable(random *rand.Rand) Shape {
 	grid := pick(random, [][3]int{{1, 4, 3}, {1, 7, 3}, {2, 4, 0}, {2, 4, 2}, {3, 4, 1}, {4, 4, 0}, {4, 4, 3}, {2, 7, 0}, {3, 7, 1}}...)
 	return Shape{
 		Committees: grid[0], Size: grid[1], Reserves: grid[2], Operators: grid[1] * pick(random, 1, 2),
-		Window: pick[uint64](random, 16, 48), EpochRounds: pick[uint64](random, 24, 60, 120), Storm: 12 * time.Second, Protocol: ledger.Protocol5,
+		Window: pick[uint64](random, 16, 48), EpochRounds: pick[uint64](random, 24, 60, 120, 400), Storm: 12 * time.Second, Protocol: ledger.Protocol5,
 	}
 }
 
@@ -28,8 +29,8 @@ func riggedDraw(w *world) {
 		liars = append(liars[:1], slices.DeleteFunc(w.wholeCommittee(), func(m *machine) bool { return m == liars[0] })...)
 		liars = liars[:min(len(liars), w.spare())]
 	}
-	ways := []liar{{"signer picker", signerPicker(w.slighted())}, {"abstainer", abstainer}, {"commit withholder", commitWithholder}}
-	w.corrupt(liars, ways[:pick(w.random, 1, 2, 2, 2, 3)]...)
+	ways := []liar{{"signer picker", signerPicker(w.slighted())}, {"false reviver", falseReviver}, {"abstainer", abstainer}, {"commit withholder", commitWithholder}}
+	w.corrupt(liars, ways[:pick(w.random, 1, 2, 2, 3, 3, 4)]...)
 	honest := slices.DeleteFunc(shuffled(w.random, w.byID), func(m *machine) bool { return m.faulty })
 	w.corrupt(honest[:w.random.IntN(w.spare()+1)], liar{"dead", dead})
 	w.every(beat, w.checkDraw)
@@ -98,6 +99,20 @@ func (w *world) without(vote *wire.Vote, unwanted func(ledger.ValidatorID) bool)
 		w.secrets.Sign(group, &rest.Certificate)
 	}
 	return &rest
+}
+
+// falseReviver, as the seal's leader, hails a sign of life for each dead reserve that draws have given up on.
+func falseReviver(m *machine) {
+	w := m.w
+	w.every(beat, func() bool {
+		for _, other := range w.byID {
+			if other.dead && w.referee.head().Epoch.Lost(other.id) && m.up() && m.core.Status().LeadsSeal {
+				w.result.Events["sign of life for the dead"]++
+				m.process.deliver(other.host, &wire.RejoinRequest{Nonce: epoch.SignOfLife(other.id)})
+			}
+		}
+		return true
+	})
 }
 
 // abstainer signs seals, and never votes in its committee.
