@@ -41,8 +41,8 @@ func (t *trips) sawCommit(took time.Duration) {
 	t.commits[t.next], t.next = took, (t.next+1)%len(t.commits)
 }
 
-// SawClosing takes in a sealed slot, and whether its batch had come. A committee that orders nothing for long holds up those that
-// work only briefly in every other window, in case a distant member has come back.
+// SawClosing takes in a sealed slot, and whether its batch had come. A committee that orders nothing for long holds up the log
+// only briefly in every other window, in case a distant member has come back.
 func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool) {
 	n, grace, params := &p.trips.needs[slot.Committee], p.usual.Grace, p.env.Params
 	if slot.HasBatch() {
@@ -62,8 +62,7 @@ func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool) {
 	if long && came {
 		n.trip = maxTrip * grace
 	}
-	othersWork := p.env.Log.Epoch().Stalled().Count() < int(params.Committees)
-	n.futile = long && othersWork && slot.Round%(2*params.Window) >= max(params.Window/4, params.Cycle())
+	n.futile = long && slot.Round%(2*params.Window) >= max(params.Window/4, params.Cycle())
 }
 
 // trip returns the estimate, or zero if the configured times will do.
