@@ -10,4 +10,4 @@ Date: 2027-01-09. Commit: e7bd53e. Status: current.
 
 **Test.** `TestAVoterShowsTheEndorsementToALeaderThatStillAsksForIt` fails without it. In that seed the longest wait is now 2.1 s.
 
-**Cost.** One certificate for each draft that comes over 30 ms after the endorsement.
+**Cost.** One certificate for each draft that comes over 60 ms after the endorsement.
