@@ -29,7 +29,6 @@ func init() {
 var Scripts = []Script{
 	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
-	{Bug: 125, Path: "stress/known-125-thawed-validator-is-needed.py", Heavy: true},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
 	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},

@@ -205,6 +205,10 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 	if c.Epoch.Plan.Epoch != plan.Epoch {
 		w.result.Events["epoch"]++
 		r.checkSuccession(plan, h.Proposer, c.Epoch)
+	} else if last := c.Epoch.Plan.LastRound; last != plan.LastRound {
+		if w.result.Events["epoch cut short"]++; last < h.Round+w.params().Window || c.Epoch.Next.LastRound != plan.LastRound {
+			w.fail("timetable: block %d ends its epoch within the window, or moves the end of the next", h.Height)
+		}
 	}
 	if h.Hailed != "" {
 		w.result.Events["nonce in a header"]++

@@ -59,6 +59,7 @@ var Scenarios = []Scenario{
 	{"hailed", 0, lasting, hailed},
 	{"perjurers", 0, withClerks, perjurers},
 	{"rigged-draw", 0, riggable, riggedDraw},
+	{"cut-epochs", 0, starvable, starvedLanes},
 	{"off-timetable", 0, longEpochs, offTimetable},
 	{"freezer", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders()[:1], liar{"freezer", freezer}) }},
 	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -72,4 +73,23 @@ func stuckLane(w *world) func() {
 		vote, ok := m.(*wire.Vote)
 		return ok && vote.Committee != proof.Fleet && w.params().Lane(int(vote.Committee)) == stuck && vote.Phase == proof.Prepare
 	})
+}
+
+// starvable has epochs that are long enough to be cut short.
+func starvable(random *rand.Rand) Shape {
+	shape := small(random)
+	shape.Window, shape.Storm, shape.Protocol = pick[uint64](random, 16, 32), 14*time.Second, ledger.Protocol5
+	shape.EpochRounds = pick[uint64](random, 5, 8) * shape.Window
+	return shape
+}
+
+// starvedLanes stops a lane again and again, among other faults, liars and amendments.
+func starvedLanes(w *world) {
+	w.every(4*time.Second, func() bool {
+		if w.stormy {
+			w.inflict(fault{"stuck lane", stuckLane}, w.between(time.Second, 4*time.Second))
+		}
+		return w.stormy
+	})
+	pick(w.random, everything, lyingSeal, riggedDraw, (*world).amendments, (*world).perhapsStorm)(w)
 }
