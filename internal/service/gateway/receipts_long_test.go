@@ -13,6 +13,16 @@ func startProtocol3(t testing.TB) network {
 	return network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=3")}
 }
 
+func withBothKindsOfReceipt(t *testing.T, test func(*testing.T, network)) {
+	t.Parallel()
+	for name, begin := range map[string]func(testing.TB) network{"protocol 3": startProtocol3, "latest": start} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, begin(t))
+		})
+	}
+}
+
 func TestResultsCarryTheirReceiptsUnderProtocol3(t *testing.T) {
 	t.Parallel()
 	resultsCarryTheirReceipts(t, startProtocol3(t))
