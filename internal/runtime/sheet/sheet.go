@@ -80,15 +80,14 @@ func (t *Table) open(r io.Reader) (*Table, error) {
 
 // begin takes a line that no row has come before.
 func (t *Table) begin(line string, rest io.Reader) error {
-	alone := cellsLike(line, strings.NewReader(line))
-	alone.LazyQuotes = true
-	cells, _ := alone.Read() // only an empty line fails, and has none
+	cells := split(line, line)
 	columns, err := t.find(cells)
 	switch {
 	case err == nil:
 		t.heading, t.columns, t.width, t.csv = cells, columns, len(cells), cellsLike(line, rest)
+		err = t.checkTitles(line)
 	case t.strict():
-		if len(slices.DeleteFunc(cells, isEmpty)) < t.required-1 { // a title: not even a row that lacks a cell
+		if t.isTitle(cells) {
 			err = nil
 		}
 	case blank(cells) || t.isComment(cells):
@@ -101,6 +100,32 @@ func (t *Table) begin(line string, rest io.Reader) error {
 		t.skipped, t.start = t.skipped+1, t.start+int64(len(line))
 	}
 	return err
+}
+
+// isTitle reports whether some cells are too few even for a row that lacks one.
+func (t *Table) isTitle(cells []string) bool {
+	return len(slices.DeleteFunc(cells, isEmpty)) < t.required-1
+}
+
+// checkTitles reads the lines above a strict table's heading again, since only that shows the separator.
+func (t *Table) checkTitles(heading string) error {
+	if !t.strict() {
+		return nil
+	}
+	for i, line := range strings.Split(string(t.text[:t.start]), "\n") {
+		if !t.isTitle(split(line, heading)) {
+			return fmt.Errorf("the heading must be above every row, but line %d has one", i+1)
+		}
+	}
+	return nil
+}
+
+// split returns the cells of one line, by the separator of another.
+func split(line, like string) []string {
+	alone := cellsLike(like, strings.NewReader(line))
+	alone.LazyQuotes = true
+	cells, _ := alone.Read() // only an empty line fails, and has none
+	return cells
 }
 
 // cellsLike returns a reader with the separator that comes first in a line.

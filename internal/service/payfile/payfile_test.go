@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
@@ -111,6 +112,22 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	} {
 		if f, err := payfile.ReadCSV([]byte(text+"\n"), nil, 0); err != nil || f.Rows[len(f.Rows)-1].Amount != amount {
 			t.Errorf("%q gives %+v, %v", text, f, err)
+		}
+	}
+}
+
+func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
+	_, err := payfile.ReadCSV([]byte("key,from,to,amount,reference\n1,0:1,1:2,12,50 net pay\n"), nil, 0)
+	expected.Require(t, err != nil, "it is refused: %t", err != nil)
+}
+
+func TestNoRowAboveTheHeadingPassesForATitle(t *testing.T) {
+	for above, isRow := range map[string]bool{"Adams, Jo;1;0:7;1:1;5": true, `"Adams, Jo";1;0:7;1:1;5`: true, "Wages, May;;;;": false} {
+		for _, separator := range []string{";", "\t"} {
+			text := strings.ReplaceAll("\n"+above+"\nname;key;from;to;amount\nSmith, Al;2;0:7;1:2;5\n", ";", separator)
+			if _, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0); (err != nil) != isRow || isRow && !strings.Contains(err.Error(), "line 2 ") {
+				t.Errorf("%q gives %v", text, err)
+			}
 		}
 	}
 }
