@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -45,6 +46,10 @@ func TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
 	if tried := c.MemoKeysAt(1, 200); !slices.Contains(tried, keys.MemoPublic{198}) || len(tried) != 1+formerMemoKeys {
 		t.Errorf("%d are tried", len(tried))
 	}
+	t.Run("later keys", func(t *testing.T) {
+		tried := len(c.MemoKeysAt(1, 2))
+		expected.Require(t, tried <= 2*formerMemoKeys, "%d are tried", tried)
+	})
 }
 
 func TestAnAmendmentOfAProcessorsKeyIsPendingUntilNoPayerCanMissIt(t *testing.T) {

@@ -17,3 +17,4 @@ Such an entry still cost one failed decryption for each key. A gateway's history
 `TestThePositionsOfMemoKeysOutlastARestart` covers the file, and `TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime` was seen to fail without its use.
 
 **Left.** Events that an earlier release stored have no such notes, and a memo is still tried with every key that came after it. Both slow only the reading of old events.
+The part "later keys" of the second test is expected to fail.

@@ -15,5 +15,6 @@ Showing a transfer unchecked once a budget is spent was not chosen. A flood coul
 **Cost.** Up to about 16 MB of memory.
 
 **Left.** Each old block that a payer names is still read once, within the key's quota. That was not measured on a long log.
+To judge without reading, a gateway would need a record of every payment before its horizon, and its folder would have no bound. One without a horizon reads nothing.
 
 The test was seen to fail without the fix.
