@@ -11,6 +11,7 @@ type
     Redraw,          -- The epoch's last header may draw the plan again.
     LateAmendment,   -- An amendment that is logged after the draw still changes the next epoch's roster.
     EarlyEnd,        -- A header may end the epoch before its last round.
+    CutInWindow,     -- An epoch that is cut short may end one round within the window.
     HeaderSpans,     -- A header of one epoch may order a slot of the next.
     RoundsNotDue     -- A header may close rounds that are not yet due.
   };
@@ -72,8 +73,8 @@ end;
 rule "a round falls due" clock < LAST_ROUND ==> begin clock := clock + 1; end;
 
 -- The header closes every round up to the given one, which may be beyond its epoch. It may order one of their slots,
--- and the others are fenced or passed.
-ruleset round: Round; drawn: Plan; ordered: Round; ends: boolean do
+-- and the others are fenced or passed. It may cut its epoch short, as protocol 5 does when a lane has stopped.
+ruleset round: Round; drawn: Plan; ordered: Round; ends: boolean; cuts: boolean do
   rule "the fleet seals a header"
     top < LAST_HEIGHT & round >= chain[top].round & (drawn = Heads | drawn = Tails)
       & (round <= clock | FLAW = RoundsNotDue)
@@ -88,6 +89,10 @@ ruleset round: Round; drawn: Plan; ordered: Round; ends: boolean do
     assert ordered = 0 | voted[ordered] = PlanFor(state, state.round + 1)
       "an endorsement is counted by the committee that ordered the slot";
 
+    if cuts & state.next = Undrawn & round + WINDOW < state.last then
+      state.last := round + WINDOW - (FLAW = CutInWindow ? 1 : 0);
+      state.next := drawn;
+    end;
     if (state.next = Undrawn & round >= DRAW)
       | (FLAW = Redraw & state.round < state.last & round >= state.last)
       | (FLAW = LateAmendment & round >= DRAW & round <= state.last)
@@ -128,3 +133,4 @@ invariant "no round is closed before it is due" chain[top].round <= clock;
 cover "a committee starts before the old epoch's last seal"
   voted[EPOCH_END + 1] != Undrawn & chain[top].round < EPOCH_END;
 cover "one header draws the plan and ends the epoch" top = 1 & chain[1].round = EPOCH_END;
+cover "a committee starts early in an epoch that was cut short" chain[top].last < EPOCH_END & voted[EPOCH_END] != Undrawn;
