@@ -55,3 +55,22 @@ func TestASlowReserveThatIsBackGetsASeat(t *testing.T) {
 		t.Error("it has no seat in three epochs")
 	}
 }
+
+// They endorse nothing, so a draw must not count on them.
+func TestSealsDoWithoutValidatorsWithWrongClocks(t *testing.T) {
+	for _, off := range []time.Duration{5 * time.Second, -5 * time.Second} {
+		c := newCluster(t, testnet.Shape{Committees: 1, Size: 7, Protocol: ledger.LatestProtocol, Edit: usualRounds})
+		wrong := slices.DeleteFunc(slices.Clone(c.members(0)), func(id ledger.ValidatorID) bool { return id == c.log.Epoch().SealLeader })[:2]
+		for _, id := range wrong {
+			c.nodes[id].clock = off
+		}
+		c.run(20 * time.Second)
+		first := len(c.blocks)
+		c.until("ten more blocks", func() bool { return len(c.blocks) >= first+10 })
+		for _, b := range c.blocks[first:] {
+			if b.Seal.Signers.Has(int(wrong[0])) || b.Seal.Signers.Has(int(wrong[1])) {
+				t.Fatalf("with clocks off by %v, one of %v has signed seal %d", off, wrong, b.Header.Height)
+			}
+		}
+	}
+}
