@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
@@ -12,39 +11,51 @@ import (
 
 const maxMoments = 1024
 
-// moment is a block's last position, and its time.
+// moment is a block's positions, and its time.
 type moment struct {
-	position uint64
-	time     int64
+	after, through uint64
+	time           int64
 }
 
 // moments has those of the latest blocks that logged anything.
-type moments []moment
+type moments struct {
+	height, position uint64 // of the last header
+	latest           []moment
+}
 
 func (m *moments) note(h *proof.Header) {
-	if n := len(*m); n == 0 || h.Position > (*m)[n-1].position {
-		*m = append((*m)[max(0, n+1-maxMoments):], moment{h.Position, h.Time})
+	if h.Height == m.height+1 && h.Position > m.position {
+		m.latest = append(m.latest[max(0, len(m.latest)+1-maxMoments):], moment{m.position, h.Position, h.Time})
+	}
+	if h.Height > m.height {
+		m.height, m.position = h.Height, h.Position
 	}
 }
 
-// LoggedAt reports whether the log has a position, whoever's it is, and logged it at a time. No two logs do so alike, so this
-// tells whether a record from elsewhere is of this log. The last position of a recent block needs no validator.
-func (c *Client) LoggedAt(ctx context.Context, position uint64, at time.Time) (bool, error) {
-	c.blocks.mu.RLock()
-	seen := slices.Contains(c.blocks.moments, moment{position, at.UnixNano()})
-	c.blocks.mu.RUnlock()
-	if seen {
-		return true, nil
+func (bs *blocks) timeOf(position uint64) (at int64, known bool) {
+	bs.mu.RLock()
+	defer bs.mu.RUnlock()
+	for _, m := range bs.moments.latest {
+		if m.after < position && position <= m.through {
+			return m.time, true
+		}
+	}
+	return 0, false
+}
+
+// TimeOf returns when a position was logged, whoever's it is. That tells whether a record from elsewhere is of this log.
+// Its errors are those of ReceiptAt, but for ErrForeignEntry. A recent position needs no validator.
+func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error) {
+	if at, known := c.blocks.timeOf(position); known {
+		return time.Unix(0, at), nil
 	}
 	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
 	switch reply, err := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }); {
 	case errors.Is(err, ErrForeignEntry):
-		return reply.Foreign.Time == at.UnixNano(), nil
-	case errors.Is(err, ErrNotFound):
-		return false, nil
+		return time.Unix(0, reply.Foreign.Time), nil
 	case err != nil:
-		return false, err
+		return time.Time{}, err
 	default:
-		return reply.Receipt.Time == at.UnixNano(), nil
+		return time.Unix(0, reply.Receipt.Time), nil
 	}
 }

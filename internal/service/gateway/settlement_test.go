@@ -88,22 +88,32 @@ func (d day) trade(t *testing.T, random *rand.Rand) (last api.Result) {
 	return pay(t, d.callers[0], transfer(random.Uint64(), "0:0", "2:0", 1))[0]
 }
 
-// delayFlows makes a file of flows that of another log, in which each block came a nanosecond later.
-func delayFlows(t *testing.T, path string) {
-	const timeAt = 32 + 8 // after the network and the height
+// flowsOfOtherLogs returns two changed copies of a file of flows. In one, each block came a nanosecond later. The other goes on
+// with an empty block, an hour later.
+func flowsOfOtherLogs(t *testing.T, path string) []string {
+	const heightAt, timeAt, previousAt, positionAt = 32, 40, 48, 56
 	text, err := os.ReadFile(path)
 	must(t, err)
-	lines := strings.Split(string(text), "\n")
-	for i := 1; i < len(lines)-1; i++ {
-		record, err := base64.StdEncoding.DecodeString(lines[i])
+	add := func(field []byte, more uint64) {
+		binary.BigEndian.PutUint64(field, binary.BigEndian.Uint64(field)+more)
+	}
+	changed := func(line string, change func(record []byte)) string {
+		record, err := base64.StdEncoding.DecodeString(line)
 		must(t, err)
 		record = record[:len(record)-crc32.Size]
-		binary.BigEndian.PutUint64(record[timeAt:], binary.BigEndian.Uint64(record[timeAt:])+1)
-		lines[i] = base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(record, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli))))
+		change(record)
+		return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(record, crc32.Checksum(record, crc32.MakeTable(crc32.Castagnoli)))) + "\n"
 	}
-	must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600))
-	_, err = audit.ReadFlows(path, time.Time{}, time.Time{})
-	must(t, err)
+	lines := slices.Collect(strings.Lines(string(text)))
+	delayed := lines[0]
+	for _, line := range lines[1:] {
+		delayed += changed(line, func(record []byte) { add(record[timeAt:], 1) })
+	}
+	return []string{delayed, string(text) + changed(lines[len(lines)-1], func(record []byte) {
+		add(record[heightAt:], 1)
+		add(record[timeAt:], uint64(time.Hour))
+		copy(record[previousAt:positionAt], record[positionAt:])
+	})}
 }
 
 func (d day) testReports(t *testing.T) {
@@ -136,8 +146,12 @@ func (d day) testReports(t *testing.T) {
 	refused(t, authority, "GET", "/v1/settlement?wait=100ms&to="+later, nil, api.Unavailable, "")
 	given := read[api.Health](t, authority, "/v1/status").Position
 	want(t, "whether its position goes back", read[api.Settlement](t, authority, "/v1/settlement?from=%s&to=%s", from, to).Position < given, false)
-	delayFlows(t, flows)
-	refused(t, authority, "GET", fmt.Sprintf("/v1/settlement?from=%s&to=%s", from, to), nil, api.Unavailable, "")
+	for _, other := range flowsOfOtherLogs(t, flows) {
+		must(t, os.WriteFile(flows, []byte(other), 0o600))
+		_, err := audit.ReadFlows(flows, time.Time{}, time.Time{})
+		must(t, err)
+		refused(t, authority, "GET", fmt.Sprintf("/v1/settlement?from=%s&to=%s", from, to), nil, api.Unavailable, "")
+	}
 
 	const low = 60_000
 	for p, c := range d.callers {

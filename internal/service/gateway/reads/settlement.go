@@ -74,21 +74,33 @@ func (s *Service) readFlows(ctx context.Context, period view.Period, least uint6
 	now, known := s.Client.LogTime()
 	isOpen := known && (period.Before == 0 || period.Before > now.UnixNano())
 	if flows.Closed || isOpen && flows.Position >= least && now.Sub(flows.Time) <= s.MaxLag() {
-		return flows, s.checkLogOf(ctx, flows)
+		return flows, s.checkLogOf(ctx, flows, period)
 	}
 	return nil, fmt.Errorf("the flows reach only to position %d, at %s", flows.Position, flows.Time.Format(time.RFC3339))
 }
 
-// checkLogOf refuses the flows of a log that the scheme has given up.
-func (s *Service) checkLogOf(ctx context.Context, flows *audit.Flows) error {
-	if flows.Logged.IsZero() {
+// checkLogOf refuses the flows of a log that the scheme has given up. This log must have their last entry at the same time,
+// and no further one while they go on.
+func (s *Service) checkLogOf(ctx context.Context, flows *audit.Flows, period view.Period) error {
+	check := func(position uint64, fits func(time.Time) bool) error {
+		switch logged, err := s.Client.TimeOf(ctx, position); {
+		case errors.Is(err, client.ErrNotFound) || err == nil && !fits(logged):
+			return errAnotherLog
+		case err != nil:
+			return fmt.Errorf("the flows cannot be compared with the log: %w", err)
+		}
 		return nil
 	}
-	same, err := s.Client.LoggedAt(ctx, flows.Position, flows.Logged)
-	if err != nil {
-		return fmt.Errorf("the flows cannot be compared with the log: %w", err)
-	} else if !same {
-		return errAnotherLog
+	if !flows.Logged.IsZero() {
+		if err := check(flows.Position, flows.Logged.Equal); err != nil {
+			return err
+		}
+	}
+	switch p := s.Client.Progress(); {
+	case p.Position > flows.Position:
+		return check(flows.Position+1, flows.Time.Before)
+	case flows.Closed && p.Time < period.Before:
+		return errors.New("this gateway has not followed the log to the period's end")
 	}
 	return nil
 }
