@@ -2,28 +2,36 @@ package ledger
 
 import "slices"
 
-// A verifier believes a roster for a trust period after it was last in force, and may know of no later one. A fleet that has
-// doubled tolerates enough liars to make that roster's quorum. So from protocol 5 on, it cannot grow so far within the period.
+// A fleet that has doubled tolerates enough liars to make an earlier roster's quorum. For a trust period, a verifier may not know
+// of that growth. It believes the earlier roster's seal if more of its keys remain than the fleet that it knows tolerates liars.
+// So from protocol 5 on, a fleet grows that far only once no verifier can believe such a seal.
 
-// Outgrown returns the last roster before r that the liars whom r tolerates could seal for, and those before r's last amendment
-// could not. It returns nil if there is none.
-func (r *Roster) Outgrown() *Roster {
-	for earlier := r.parent; earlier != nil; earlier = earlier.parent {
-		if quorum := Quorum(len(earlier.Fleet)); Faults(len(r.parent.Fleet)) < quorum && quorum <= Faults(len(r.Fleet)) {
-			return earlier
+// Outgrown returns the earlier rosters, from the last back, for which the liars whom r tolerates could seal. There are none
+// unless r's last amendment has raised their number.
+func (r *Roster) Outgrown() (all []*Roster) {
+	liars := Faults(len(r.Fleet))
+	for earlier := r.parent; earlier != nil && Faults(len(r.parent.Fleet)) < liars; earlier = earlier.parent {
+		if Quorum(len(earlier.Fleet)) <= liars {
+			all = append(all, earlier)
 		}
 	}
-	return nil
+	return all
 }
 
-// growsTooSoon reports whether the next roster outgrows one that a verifier may still believe.
+// growsTooSoon reports whether the next roster's liars could deceive a verifier that still trusts a smaller fleet.
 func (b *Books) growsTooSoon(next *Roster, c *clock) bool {
-	earlier := next.Outgrown()
-	if earlier == nil {
-		return false
+	trusted := func(r *Roster) bool {
+		n := len(r.Amendments)
+		return n >= len(b.Replaced) || !c.after(b.Replaced[n]+int64(r.Genesis.Trusted()))
 	}
-	n := len(earlier.Amendments)
-	return n >= len(b.Replaced) || !c.after(b.Replaced[n]+int64(next.Genesis.Trusted()))
+	for _, earlier := range next.Outgrown() {
+		for known := b.Pending; known != earlier.parent && trusted(known); known = known.parent {
+			if Faults(len(known.Fleet)) < Faults(len(next.Fleet)) && known.Hostile(earlier, earlier.Fleet) < len(earlier.Fleet) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // replaceRoster puts a roster in force. Those that were replaced under an earlier protocol count as replaced now.

@@ -194,8 +194,8 @@ func printReview(out *output, r *founding.Review, last string) error {
 
 // growthRule says when the log takes a fleet that outgrows an earlier one.
 func growthRule(after *ledger.Roster) string {
-	return fmt.Sprintf("The log takes a fleet of %d only once the fleet of %d has been replaced for the trust period of %v",
-		len(after.Fleet), len(after.Outgrown().Fleet), after.Genesis.Trusted())
+	return fmt.Sprintf("The liars of a fleet of %d could seal as the earlier fleet of %d. So the log takes this only once, for the trust period of %v, "+
+		"no more of that fleet's vote keys have remained than liars were tolerated", len(after.Fleet), len(after.Outgrown()[0].Fleet), after.Genesis.Trusted())
 }
 
 type amendShowCommand struct{ proposalFlags }

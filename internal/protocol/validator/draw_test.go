@@ -59,7 +59,7 @@ func TestASlowReserveThatIsBackGetsASeat(t *testing.T) {
 // They endorse nothing, so a draw must not count on them.
 func TestSealsDoWithoutValidatorsWithWrongClocks(t *testing.T) {
 	for _, off := range []time.Duration{5 * time.Second, -5 * time.Second} {
-		c := newCluster(t, testnet.Shape{Committees: 1, Size: 7, Protocol: ledger.LatestProtocol, Edit: usualRounds})
+		c := newCluster(t, testnet.Shape{Committees: 1, Size: 7, EpochRounds: 12000, Protocol: ledger.LatestProtocol, Edit: usualRounds})
 		wrong := slices.DeleteFunc(slices.Clone(c.members(0)), func(id ledger.ValidatorID) bool { return id == c.log.Epoch().SealLeader })[:2]
 		for _, id := range wrong {
 			c.nodes[id].clock = off

@@ -229,7 +229,7 @@ func (p *Proposal) Review(genesis *ledger.Genesis) (*Review, error) {
 	}
 	if earlier := after.Outgrown(); earlier != nil && before.Protocol < ledger.Protocol5 {
 		return nil, fmt.Errorf("a fleet that had %d validators can grow safely to %d only under protocol %d or later: switch to that first",
-			len(earlier.Fleet), len(after.Fleet), ledger.Protocol5)
+			len(earlier[0].Fleet), len(after.Fleet), ledger.Protocol5)
 	}
 	r := &Review{Terms: p.Amendment.Terms(), Before: before, After: after}
 	if r.describe(&p.Amendment); len(r.Effects) == 0 {

@@ -34,7 +34,7 @@ func TestAFleetOutgrowsItsFoundersOnlyUnderProtocol5(t *testing.T) {
 	wantError(t, err, "switch to that first")
 
 	enact(Changes{Protocol: ledger.Protocol5})
-	if enact(Changes{Add: joiners[6:]}); roster.Outgrown() != roster.After(0) {
+	if enact(Changes{Add: joiners[6:]}); len(roster.Outgrown()) != 1 {
 		t.Error("thirteen have not outgrown the six founders")
 	}
 }
