@@ -526,3 +526,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [492: settlement came from the flows of an abandoned log](bug-492-settlement-from-an-abandoned-log.md)
 - [493: a second failed audit destroyed the kept export](bug-493-a-second-failed-audit.md)
 - [540: a validator with no sound checkpoint said `complete`](bug-540-complete-without-a-checkpoint.md)
+- [494: draws kept validators with wrong clocks together (partly open)](bug-494-wrong-clocks-were-seated-together.md)
+- [Each resend of a rejected transaction logged another claim](bug-500-each-resend-of-a-rejection-logs-a-claim.md)
+- [A paid payment under a later date got `DT01`](bug-501-paid-payment-under-a-later-date.md)
+- [The recall of a misdirected payment named a customer who was never paid](bug-502-recall-names-a-customer-who-was-not-paid.md)
+- [520: `pay` dropped rows above the heading](bug-520-rows-above-the-heading-were-dropped.md)
+- [541: killed audits left drafts of checkpoints for good](bug-541-drafts-of-killed-audits.md)
+- [560: a dead committee was taken for a distant one](bug-560-dead-committee-taken-for-distant.md)
+- [561: an endorsement that was kept from the leader silenced its voters](bug-561-early-endorsement-silences-voters.md)
