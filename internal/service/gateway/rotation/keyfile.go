@@ -94,6 +94,7 @@ func Open(file string, key *config.LongTermKey, log *slog.Logger) (r *KeyFile, e
 	if target, err := filepath.EvalSymlinks(file); err == nil { // or a rotation would replace only the link
 		r.file = target
 	}
+	r.dropSpent()
 	r.resumed, r.resumedNext, err = r.unfinished()
 	return r, err
 }
@@ -360,14 +361,33 @@ func (r *KeyFile) install(key ledger.Key, source string) error {
 	if err := durable.Rename(source, r.file); err != nil {
 		return err
 	}
-	if r.isSpent(key, kept) {
-		if os.Remove(kept) == nil { // if it stays, it is only a key that the log refuses
-			_ = durable.SyncDir(filepath.Dir(kept))
-		}
-	} else if _, err := os.Lstat(kept); err == nil {
+	if _, err := os.Lstat(kept); !r.dropIfSpent(key, kept) && err == nil {
 		r.log.Warn("the key file may have held a key or a memo key that the next one lacks, so it is kept", "file", kept)
 	}
 	return nil
+}
+
+// dropSpent deletes the replaced keys that a crash in step 3 has left. If it fails, they are only keys that the log refuses.
+func (r *KeyFile) dropSpent() {
+	files, _ := os.ReadDir(filepath.Dir(r.file))
+	for _, file := range files {
+		var key ledger.Key
+		if name, ok := strings.CutPrefix(file.Name(), filepath.Base(r.file)+displacedSuffix); !ok || key.UnmarshalText([]byte(name)) != nil {
+			continue
+		}
+		if unlock, err := r.lock(); err == nil {
+			r.dropIfSpent(key, r.path(displacedSuffix, key))
+			unlock()
+		}
+	}
+}
+
+// dropIfSpent returns what isSpent does. The caller holds the lock.
+func (r *KeyFile) dropIfSpent(key ledger.Key, file string) (spent bool) {
+	if spent = r.isSpent(key, file); spent && os.Remove(file) == nil {
+		_ = durable.SyncDir(filepath.Dir(file))
+	}
+	return spent
 }
 
 // isSpent reports whether a file is known to hold just the key that a rotation has replaced, and memo keys that the key file has too.

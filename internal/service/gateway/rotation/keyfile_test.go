@@ -3,6 +3,7 @@ package rotation
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -74,5 +75,29 @@ func TestADeputyGetsTheKeyThatTheLogHasNamed(t *testing.T) {
 	}
 	if present, _ := r.Signers(); present.Public() != posted.Public() {
 		t.Error("it gets another")
+	}
+}
+
+func TestAKillInTheLastStepLeavesOnlyKeysThatAreNeeded(t *testing.T) {
+	for _, c := range []struct{ renamed, inherits bool }{{true, true}, {false, true}, {true, false}, {false, false}} {
+		r, key := openNew(t), ledger.KeyOf(1)
+		parent := r.first
+		if !c.inherits {
+			parent = newKey()
+		}
+		next, err := parent.Successor(ledger.Protocol4)
+		must(t, err)
+		must(t, errors.Join(next.Write(r.path(nextSuffix, key)), durable.WriteJSON(r.path(fromSuffix, key), r.first.Public(), 0o600)))
+		if must(t, os.Link(r.file, r.path(displacedSuffix, key))); c.renamed {
+			must(t, os.Rename(r.path(nextSuffix, key), r.file))
+		}
+		again, err := Open(r.file, r.first, r.log)
+		if must(t, err); again.resumedNext != nil {
+			must(t, again.settle(&rotation{key: key, next: next.Public(), secret: next}, next.Public()))
+		}
+		kept, _ := filepath.Glob(r.file + displacedSuffix + "*")
+		if !holds(r.file, next.Public()) || (len(kept) == 0) != c.inherits {
+			t.Errorf("with %+v, it has kept %v", c, kept)
+		}
 	}
 }
