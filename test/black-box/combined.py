@@ -179,7 +179,10 @@ def lose_power(disks):
 
 def with_disks(r):
     with r.fault("move to disks that can lose power", "O4", within=20):
-        disks = {p: Disk(p) for p in r.all + [g for g in r.net.gateways if g.processor < 3]}
+        disks = {}
+        for p in r.all + [g for g in r.net.gateways if g.processor < 3]:
+            disks[p] = Disk(p)
+            assert r.net.all_vote(30) is not None, f"{p.name} did not come back"  # a copy votes only while the others keep the log going
     r.after.append(lambda: [subprocess.run(["umount", d.at]) for d in disks.values()])
     return disks
 

@@ -282,7 +282,7 @@ def retired(r):
         net.processes.remove(ghosts[-1])
     with r.fault("re-key three of four, whose old keys then seal another log", "O7", "B8"):
         each(r.all[1:], lambda v: rekey(s, v))
-        each(ghosts, Process.start)
+        each(ghosts, lambda v: v.start("--trust-journal"))  # or copies do not vote
         try:
             assert until(lambda: all((v.status() or {}).get("voting") for v in ghosts), 30), "the old keys did not start"
             time.sleep(5)
@@ -1049,8 +1049,9 @@ def audit_fork(r):
     assert audit().returncode == 0
     shutil.copytree(state, state + ".old")
     each(net.processes, Process.roll_back)
+    each(net.validators, lambda v: v.start("--trust-journal"))  # or copies do not vote
     each(net.processes, Process.start)
-    net.all_vote(30)
+    assert net.all_vote(30) is not None, "the older copies did not start"
     for what in ("is shorter than what it saved", "has gone another way"):
         done = audit()
         r.record.claim("A3", done.returncode == 1, f"a resumed audit of a network whose log {what} exits {done.returncode}: {done.stdout[:110]!r}")

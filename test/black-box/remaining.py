@@ -50,7 +50,7 @@ def only_thief(r):
         net.processes.remove(ghosts[-1])
     with r.fault("re-key three of four, whose old keys then seal another log", "O7", "B8"):
         each(r.all[1:], lambda v: rekey(s, v))
-        each(ghosts, Process.start)
+        each(ghosts, lambda v: v.start("--trust-journal"))  # or copies do not vote
         try:
             assert until(lambda: all((v.status() or {}).get("voting") for v in ghosts), 30), "the old keys did not start"
             fresh = net.standby(s.c.of[4][0], "fresh")
