@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: c7b185c. Status: history.
 
+The sections are in order of time. [What is still less strict](#what-is-still-less-strict) is near the end.
+
 | Test | Change | Why |
 |---|---|---|
 | `TestEntriesThatNoProcessorMaySend` | Its answer with an amount is a refusal | An acceptance may now have one |
@@ -390,7 +392,57 @@ The scenario gives `--accept-risk-of-stall`. Its amendment, its bound and its ch
 - `TestARevokedTokenSubmitsNoMoreReturns` required that the 256 bundled returns of a revoked token are paid, which is bug 304. It now requires that no more than those are.
 - In `TestInstantPayments`, a camt.029 that got `AG09` was required to take effect when the same bytes came again, which is bug 416. It must now get `PDNG` first, and then `ACTC`.
 - The scripts of bugs 110 and 113 show what is left of them, and their controls show what is fixed.
+
 ## Quiet consumers
 
 - `TestAHistoryWithAHorizonAgreesWithAWholeOne` required 410 just below the floor, even where no event was missed. It requires it just below the last forgotten event, and `TestAConsumerThatHasMissedNothingGoesOn` checks both sides.
 - The test of a webhook's cursor without notes required that one which had sent events stay where it was. `TestACursorWithoutNotesPassesNothingThatWasNeverSent` requires that it go back to its last message.
+
+## A second reading of the changes since e0575b3
+
+These verdicts are a model's, which wrote none of those changes. It wrote the tests in the last column.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Bug 273: `TestALastBlockThatRotsAfterAnotherStartCanBeSealedAgain` | Its old demand was unsafe, and it is stricter about the store. But it was **less strict** about its purpose: no test showed that the log goes on | `TestAStallEndsWithoutALostLastBlock` does, and fails with either half of the fix taken out |
+| Bug 482: `TestAnArchiveOfProtocol3DropsNothingUnlessItIsTold` | As strict. It keeps its four checks and adds one. Its made-up requests are those of `catchup`'s pruner, by reading | |
+| Fixtures that name an owner | As strict. Only their preparation changed, and a missing owner is a new case of `TestAJournalOfUnknownOwnerVouchesForNoVotes` | The sources of `TestEmptyValidatorFetchesImportedProfiles` also get a stamp, since they never voted without one |
+| The simulator's protocol by seed | The counts, bounds and required events are the same, but protocol 3 has an eighth of its seeds. It was **less strict** for chosen seeds: most regressions left the protocol on which they failed, and seed 1 ran only protocol 4 | `TestRegressions` and `TestRareScenarios` run each under 3 and 5. `TestFullSize` still runs only 4 |
+| The simulator's switches | **Less strict.** Two tests went from protocol 3 to 5, and never from 4, where e0575b3's networks are | `TestAPowerLossAtEveryWriteOfTheSwitch` and `TestNoTransferWaitsTwoSecondsInAnUpgrade` begin with both. Only tests of real processes switch to 4 |
+| One machine for a joiner that was refused; narrow downlinks; `TestNoReadIsForged` | As strict, or stricter | |
+| The test cluster's microsecond | As strict for every limit, of which the finest is a millisecond. A validator that asks to be woken each nanosecond no longer shows as a hang | |
+| "Copies and rot" | As strict. The joining keeps every check, and the deleted stamp is a new case of `TestOldCopiesDoNotStartTheLogAgain` | |
+| "Fences and revoked tokens" | As strict. The upper bound of 256 is the same, and the lower was the bug. The camt.029 must still end as `ACTC`, though it takes one more copy | |
+| "Quiet consumers" | Stricter. Both old requirements were the bugs, and the boundary is now checked from both sides | |
+| Not listed: `banks.receive` matches whole values; `TestAFleetOutgrowsNoRosterThatIsStillTrusted`; `TestALeaderThatTakesNoBookingsCannotSlowItsLane` | Stricter. The last must now pass at its old rate | |
+| Not listed: the black-box scenario `fast-clocks` is expected to break three promises | It must break exactly those. A miss of them for another cause would pass | |
+| Not listed: the soak's clients close idle connections after 10 s | **Its workload changed.** It still finds a leak, but no longer counts sockets that clients keep open | |
+
+## Made as strict again, a second time
+
+| Test | Now |
+|---|---|
+| `TestAnAnchorNeverGoesBack` | Its deleted last step is back, and passes. It reads the anchor as a start does, since the later date waits in a second file |
+| `TestAReplayAsksEachSilentSourceOnlyOnce` | It counts every validator's requests again, against the same three. It passes over only another validator's poll whose true answer is empty |
+| `TestASecondTryThatIsSpoiltIsFollowedByOneWithoutBatches` | Its old workload is `TestACommitteeThatSwallowsSecondDraftsIsBenched`, which passes |
+| A complaint of a refuted leader | The old limit is `TestARefutedLeaderGetsAComplaintAtOnce`, and is **expected to fail** |
+| `TestEachTimeoutEarnsItsPlace`, for `Aggregator` | The old row is back, and is **expected to fail**: 321 ms against 329 |
+| `TestComplaintsCannotKeepAnAggregatorBusy` | The further callers are bounded by the time that has passed, which allows one |
+| The whole order of the seal's successors | `TestEverySuccessorCanGetAComplaint` |
+| The plot `certificates-of-views-that-are-over` | A copy varies its calls' views |
+| `spec/turns.m` | It also runs with three honest validators, for one height |
+| The event `feed_restarted` | `TestAFeedWithAnotherProcessorsCursorStartsAgain` |
+| The searching liar | Its old plots also run under protocol 5, and `TestALeaderWhoseHeadersHaveAFalseVersionIsReplaced` edits a version |
+| Receipts under protocol 3 only | Three of the four also run under the latest |
+| A load host that gives up | One idle second no longer hides it: `TestOneIdleSecondHidesNoHostThatGaveUp` |
+
+## What is still less strict
+
+| Test | Why |
+|---|---|
+| `test/check` after a lost key, `iso-scheme`, the judge's count of claims | The old requirement is bug 113, whose script is an expected failure |
+| `stranded` | The old requirement would have a validator trust a thief |
+| The slow rows of `TestAReplayGainsOnTheLogAndFasterBesideBriskHeights` | The old and the new requirement exclude each other |
+| The guards of `TestAWipedValidatorFetchesWhatItsArchivesLack` and `TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` | The old ones fail on right behaviour, by chance. Their checks of the promise are the same |
+| `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` | It runs only under protocol 3. It takes minutes, and a second run was not tried |
+| New plots of the searching liar | They begin with protocol 3, and never edit a version or `NewOperators` |

@@ -251,8 +251,8 @@ cover "a second try begins without a complaint"
 cover "the last leader has its second try at the last height"
   exists v: Validator do validators[v].view = 2 * LAST_TURN + 1 & validators[v].height = LAST_HEIGHT end;
 cover "a voter follows a later seal than its own"
-  exists v: Validator do validators[v].proof.kind = Seal & validators[v].proof.turn > validators[v].seal end;
+  LAST_HEIGHT = 1 | exists v: Validator do validators[v].proof.kind = Seal & validators[v].proof.turn > validators[v].seal end;
 cover "a summons outlasts its height"
-  exists v: Validator do
+  LAST_HEIGHT = 1 | exists v: Validator do
     validators[v].proof.kind = Lasting & complaints[validators[v].proof.turn].at < validators[v].height
   end;
