@@ -47,9 +47,9 @@ A copy never keeps a file's time of birth. So such a folder is doubted if its fi
 
 | Sign | Verdict |
 |---|---|
-| **The newest segment was born after its last change** | Shows `cp -a`, `rsync -a` and `tar`, also over an existing folder |
+| **The newest segment was born after its last change** | Shows `cp -a`, `rsync -a` and `tar` |
 | **`log/` was born after the last block** | Shows copies that keep no times |
-| **The newest segment was born after the blocks that it voted on** | Shows single files that were copied in |
+| **The newest segment was born after one of the first blocks that it voted on** | Shows single files that were copied in, and a live backup that is moved into place. Going by the last such block missed that, as a model that tested the fix found |
 | `lock` was born after its last change | It would accuse a folder that moved to a new disk a year ago |
 | A segment was born after its last block | It would accuse a validator that restarted in a stall, and fetched that block |
 
@@ -59,4 +59,8 @@ On four real validators of e0575b3 that were killed and upgraded together, all r
 None resumed on copies by `cp -a`, `cp -r` or `tar`, or on copied segments.
 The cost is that a fleet which is stopped, copied to new disks and upgraded in one step needs `--trust-journal`.
 
-**What remains** is what cannot be told apart. An unstamped copy belongs there if its file system has no times of birth, or if it is from before the folder's first block, and so equals what `node create` makes.
+**What remains** is what cannot be told apart. An unstamped copy belongs there in these cases:
+
+- Its file system has no times of birth, or it is from before the folder's first block, and so equals what `node create` makes.
+- `cp -a` has written it over the very files that it was taken from, with no segment begun since. That leaves the times that `chgrp -R` does.
+- It was taken within seconds of its newest segment's start, and is moved into place.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -140,4 +141,22 @@ func TestAValidatorThatHasJoinedSinceIsAskedForBlocks(t *testing.T) {
 	s.until("a request to the newcomer", func() bool {
 		return slices.ContainsFunc(s.sent, func(e wire.Envelope) bool { return e.To == wire.ToValidator(4) && wire.Name(e.Message) == "GetBlocks" })
 	})
+}
+
+// The fleet has sealed another block in place of the one that this validator has lost.
+func TestALockOnTheSuccessorOfAnAbandonedBlockBindsNobody(t *testing.T) {
+	fleet := newFleet(2, 4)
+	s := voting(t, fleet, follower(fleet, 0))
+	orphan := s.freshHeader().Header
+	orphan.Previous[0]++
+	lock := s.signed(orphan.Statement(proof.Prepare, s.sealView()), s.state.Roster().Fleet...)
+	s.disk.Records = append(s.disk.Records,
+		&wal.Candidate{Candidate: wire.Candidate{Header: orphan}}, &wal.Accepted{Statement: lock.Statement}, &wal.Prepared{Certificate: *lock})
+	s.resume()
+	s.enterSealView(s.nextTurn(), nil)
+	s.hear(s.draft(s.freshHeader()))
+	s.run(0)
+	if vote := s.vote(proof.Fleet, proof.Prepare); vote == nil || vote.Digest == orphan.Hash() {
+		t.Errorf("its vote is %+v", vote)
+	}
 }

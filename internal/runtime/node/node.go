@@ -279,7 +279,7 @@ func (n *node) run(l *loop) {
 }
 
 func diskFailure(err error) error {
-	if format.Refusal(err) != nil {
+	if format.Refusal(err) != nil || errors.Is(err, store.ErrMisplaced) {
 		return err
 	}
 	return fmt.Errorf("stopping, since the disk failed and no further vote could be kept: %w", err)

@@ -45,6 +45,11 @@ func (k *Keeper) bornLate(j Journal) (bool, error) {
 	return directory.bornAfter(j.Sealed, 0) || segment.bornAfter(j.Voted, j.Skew) || segment.bornAfter(info.ModTime(), j.Skew), nil
 }
 
+// outlives reports whether a program that makes no stamps has voted since a stamp was copied. The log's own births then say whether that was here.
+func (j Journal) outlives(copied identity) bool {
+	return !j.Labelled && !j.Voted.IsZero() && copied.born != 0 && !copied.bornAfter(j.Voted, 0)
+}
+
 func (a identity) bornAfter(t time.Time, margin time.Duration) bool {
 	return !t.IsZero() && time.Unix(0, int64(a.born)).Sub(t) > margin
 }

@@ -21,13 +21,15 @@ func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
 		then    func(*machine, *Journal)
 		doubted bool
 	}{
-		"the original":                 {func(*machine, *Journal) {}, false},
-		"a restart in a stall":         {func(_ *machine, j *Journal) { j.Voted = time.Time{} }, false},
-		"a clock that is a bit ahead":  {func(_ *machine, j *Journal) { j.Voted = time.Now().Add(-j.Skew / 2) }, false},
-		"a copy with its times":        {func(m *machine, j *Journal) { m.must(os.Chtimes(j.Newest, past, past)) }, true},
-		"a copy without them":          {func(_ *machine, j *Journal) { j.Sealed, j.Voted = past, time.Time{} }, true},
-		"a segment that was copied in": {func(_ *machine, j *Journal) { j.Voted = past }, true},
-		"an adopted copy":              {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
+		"the original":                                         {func(*machine, *Journal) {}, false},
+		"a restart in a stall":                                 {func(_ *machine, j *Journal) { j.Voted = time.Time{} }, false},
+		"a clock that is a bit ahead":                          {func(_ *machine, j *Journal) { j.Voted = time.Now().Add(-j.Skew / 2) }, false},
+		"a copy with its times":                                {func(m *machine, j *Journal) { m.must(os.Chtimes(j.Newest, past, past)) }, true},
+		"a copy without them":                                  {func(_ *machine, j *Journal) { j.Sealed, j.Voted = past, time.Time{} }, true},
+		"a segment that was copied in":                         {func(_ *machine, j *Journal) { j.Voted = past }, true},
+		"an adopted copy":                                      {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
+		"a stamped backup that has voted since without stamps": {func(m *machine, _ *Journal) { m.stampAsACopy() }, false},
+		"one that has not":                                     {func(m *machine, j *Journal) { m.stampAsACopy(); j.Voted = time.Time{} }, true},
 		"a new folder that has caught up in a stall": {func(m *machine, j *Journal) {
 			start(m, Journal{})
 			j.Labelled, j.Sealed = true, past
@@ -48,4 +50,8 @@ func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (m *machine) stampAsACopy() {
+	m.must(os.WriteFile(filepath.Join(m.folder, stamp{m.id, 1, identity{1, 1}}.name()), nil, 0o600))
 }

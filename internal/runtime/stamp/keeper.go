@@ -67,7 +67,7 @@ func (k *Keeper) copied(j Journal) (string, error) {
 			return "", err
 		case s.validator != k.validator:
 			return fmt.Sprintf("validator %d has voted with it", s.validator), nil
-		case !actual.is(s.identity):
+		case !actual.is(s.identity) && !j.outlives(actual):
 			return "it is a copy", nil
 		}
 	}
@@ -79,7 +79,7 @@ func (k *Keeper) copied(j Journal) (string, error) {
 
 func (k *Keeper) behind(j Journal) (string, error) {
 	end, used := j.End, j.Sealed.Add(-j.Skew)
-	if k.stampedRun() < k.last.run { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
+	if k.stampedRun() < k.last.run || !j.Labelled && k.last.run > 0 { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
 		if trail, err := os.Stat(k.trail); err != nil || used.After(trail.ModTime()) {
 			return "", err
 		}

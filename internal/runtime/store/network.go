@@ -91,6 +91,18 @@ func (l *lineage) admit(b *proof.Block, in string) error {
 	return nil
 }
 
+// checkAbove stops the store if a block that is sealed after damage has set the state back is not of the log that is stored from there on.
+func (s *Store) checkAbove(b *proof.Block) error {
+	height, g := s.blocks.nextHeld(b.Header.Height)
+	if g == nil || s.tentative.value.Load() != 0 {
+		return nil
+	}
+	if held, err := s.Block(height); err == nil && excludes(b, held) {
+		s.stop(errStray("two logs", fmt.Sprintf("the fleet's block %d and block %d in %s", b.Header.Height, height, s.blocks.dir.join(g.name()))))
+	}
+	return s.Err()
+}
+
 // excludes reports whether two blocks cannot be of one log, even with a hole between them.
 func excludes(earlier, later *proof.Block) bool {
 	named := earlier.Ancestors()

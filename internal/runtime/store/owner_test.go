@@ -139,3 +139,37 @@ func TestBlocksOfTwoLogsAreToldApartAcrossAHole(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatContradictsThoseAboveAHoleStopsTheStore(t *testing.T) {
+	n := testnet.New(testnet.Shape{})
+	abandoned, accepted := n.Sealer(), n.Sealer()
+	store, err := Open(dir, options(vfs.NewMem()))
+	must(t, err)
+	defer store.Close()
+	abandoned.Seal(abandoned.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
+	rival := accepted.Seal(accepted.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 6)))
+	must(t, store.Append(&wal.Sealed{Block: abandoned.Seal()}))
+	if err := store.Append(&wal.Sealed{Block: rival}); !errors.Is(err, ErrMisplaced) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+// A live backup is born just after its last vote, and long after its first.
+func TestASegmentIsDatedByItsFirstVotes(t *testing.T) {
+	fs, sealer := created(t), testnet.New(testnet.Shape{}).Sealer()
+	store, err := Open(dir, options(fs))
+	must(t, err)
+	var times []time.Time
+	for range 10 {
+		b := sealer.Seal()
+		times = append(times, time.Unix(0, b.Header.Time))
+		must(t, store.Append(&wal.Accepted{Statement: b.Header.Statement(proof.Prepare, 0)}, &wal.Sealed{Block: b}))
+	}
+	must(t, store.Close())
+	store, err = Open(dir, options(fs))
+	must(t, err)
+	defer store.Close()
+	if newest, err := store.Newest(); err != nil || !newest.Voted.Equal(times[carriedHeights]) {
+		t.Errorf("it gives %+v and %v for blocks of %v", newest, err, times)
+	}
+}

@@ -11,7 +11,7 @@ type Newest struct {
 	Path         string
 	Number, Size uint64
 	Labelled     bool
-	Voted        time.Time // of the last block that is known to have been drafted while it took votes, or zero
+	Voted        time.Time // of an early block that is known to have been drafted while it took votes, or zero
 }
 
 // Newest needs a write-ahead log that has a Floor, and that no Load has continued.

@@ -24,7 +24,7 @@ type scanned struct {
 	unread error
 	tail   tail
 	label  label
-	// voted is the time of the last block that had a vote here, leaving out the first carriedHeights of those.
+	// voted is the time of the first block that had a vote here, after carriedHeights of those.
 	voted   time.Time
 	votedOn int
 
@@ -130,7 +130,7 @@ func (s *scanned) noteVote(h *proof.Header) {
 		vote, ok := record.(*wal.Accepted)
 		return ok && vote.Committee == proof.Fleet && vote.Term == h.Height
 	}) {
-		if s.votedOn++; s.votedOn > carriedHeights {
+		if s.votedOn++; s.votedOn == carriedHeights+1 {
 			s.voted = time.Unix(0, h.Time)
 		}
 	}

@@ -29,6 +29,11 @@ func (s *Store) readWAL() error {
 		return err
 	}
 	head.live, s.labelled, s.voted = found.live, found.label, found.voted
+	if found.from > 0 && found.label.owner == 0 && s.self != 0 { // the waypoint hides its first votes
+		if whole, err := scan(s.blocks.dir, newest); err == nil && !whole.voted.IsZero() {
+			s.voted = whole.voted
+		}
+	}
 	unmarked := s.owner.damaged || s.self != 0 && s.owner.value.Load() == 0
 	overlaid := slices.ContainsFunc(s.blocks.segments, func(g *segment) bool { return g != newest && g.number == newest.number })
 	ownerless := (unmarked || overlaid) && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
@@ -111,8 +116,10 @@ func (s *Store) appendRecord(record wal.Record) error {
 
 func (s *Store) appendBlock(sealed *wal.Sealed) error {
 	head, b := &s.wal, sealed.Block
-	if b.Header.Height <= head.live.Height && s.blocks.holds(b.Header.Height) {
-		return nil
+	if b.Header.Height <= head.live.Height {
+		if err := s.checkAbove(b); err != nil || s.blocks.holds(b.Header.Height) {
+			return err
+		}
 	}
 	if err := s.protocol.storing(b); err != nil {
 		return err
