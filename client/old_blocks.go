@@ -86,6 +86,13 @@ func (qs *questions) wantsUpdate(q *question, h *proof.Header, next uint64, inUp
 	return false
 }
 
+// noteGone has nobody wait for another's question until one has brought a block again.
+func (qs *questions) noteGone() {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	qs.answered, qs.reach = true, 0
+}
+
 func (qs *questions) end(q *question) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
@@ -122,6 +129,8 @@ func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Rece
 	reply, err := c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, q.position, q.line) })
 	if errors.Is(err, ErrForeignEntry) {
 		c.past.foreign.add(reply.Foreign)
+	} else if errors.Is(err, ErrGone) {
+		c.questions.noteGone()
 	}
 	if err != nil {
 		return nil, nil, err

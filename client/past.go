@@ -46,7 +46,7 @@ type past struct {
 	mu                sync.Mutex
 	asked, neighbours shelf
 	fetches           []*fetch
-	alone             bool // the last receipt was of a protocol that shows no neighbours
+	alone             bool // the last fetch brought no neighbours: its protocol shows none, or its block is gone
 
 	foreign foreign // it has its own lock
 }
@@ -148,7 +148,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 		if len(p.fetches) == fetchesAtOnce {
 			break
 		}
-		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || p.near(position) != nil {
+		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || c.verdicts.isGone(position) || p.near(position) != nil {
 			continue
 		}
 		f := &fetch{position: position, began: time.Now(), done: make(chan struct{})}
@@ -159,6 +159,10 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 			_, err := c.fetchEntry(ctx, position)
 			p.mu.Lock()
 			defer p.mu.Unlock()
+			if errors.Is(err, ErrGone) {
+				p.alone = true
+				c.verdicts.noteGone(position)
+			}
 			f.err, p.fetches = err, slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
 			close(f.done)
 		}()

@@ -69,7 +69,7 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 			return found, nil
 		case known.through != 0 && !known.payment.admits(&l.Entry, 0):
 			return false, nil
-		case time.Since(known.goneAt) < retryGone:
+		case c.verdicts.isGone(l.Returns):
 			return false, fmt.Errorf("%w: the log since position %d", ErrGone, l.Returns)
 		case ctx.Err() != nil:
 			err = ctx.Err()
@@ -79,9 +79,7 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 			err = c.readReturns(ctx, r, l, known.through)
 		}
 		if errors.Is(err, ErrGone) {
-			c.verdicts.mu.Lock()
-			r.goneAt = time.Now()
-			c.verdicts.mu.Unlock()
+			c.verdicts.noteGone(l.Returns)
 		}
 		if err != nil {
 			return false, err
@@ -115,6 +113,21 @@ func (v *verdicts) sweep(floor uint64) {
 		}
 	}
 	v.kept = len(v.byPayment)
+}
+
+// noteGone records that every validator lacks a payment's block, or one since.
+func (v *verdicts) noteGone(payment uint64) {
+	r := v.of(payment, math.MaxUint64)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r.goneAt = time.Now()
+}
+
+func (v *verdicts) isGone(payment uint64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r := v.byPayment[payment]
+	return r != nil && time.Since(r.goneAt) < retryGone
 }
 
 func (c *Client) readPayment(ctx context.Context, r *returned, position uint64) error {

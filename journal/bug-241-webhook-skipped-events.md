@@ -13,6 +13,7 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 **Snapshots** keep their inodes, so the cursor also notes the machine's name and the folder's path. A whole machine that is cloned, keeps its name and its secret, and gets another URL is, in every input, a gateway whose receiver has moved. The guide promises that one its cursor.
 
 **A cursor of e0575b3** has no notes. If there is an `after`, it goes back to its last message, which repeats nothing, and notes that `after` for a later correction.
+It goes back no further than the horizon. At first one that had never sent anything did, which stopped sound webhooks at the upgrade.
 One case has no fix: the log passed a wrong `after`, events were sent, and `after` was corrected, all before the upgrade. Both files are then byte for byte those of a sound webhook. Deleting the cursor sends the events.
 
 **Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared`, `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`, `TestACursorInASnapshotHoldsOnlyForTheVerySameReceiver` and `TestACursorWithoutNotesPassesNothingThatWasNeverSent`. Each was seen to fail with its part of the fix taken out.

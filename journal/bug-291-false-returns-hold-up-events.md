@@ -12,6 +12,9 @@ Showing a transfer unchecked once a budget is spent was not chosen. A flood coul
 
 **Test.** `TestOneAnswerShowsAllThatIsForeignInABlock`.
 
+**Blocks that every validator lacks** were found later, by a model that tested the fixes: 5,000 such returns slowed events to 8 a second, and stopped a Go feed. The fetches ahead threw their failures away, and were begun again for each event.
+A fetch now notes that its payment is gone, and after one, fetches wait for no neighbours. The 5,000 take 6 s. `TestReturnsOfPaymentsThatAreGoneAreJudgedSideBySide` was seen to fail without that.
+
 **Cost.** Up to about 16 MB of memory.
 
 **Left.** Each old block that a payer names is still read once, within the key's quota. That was not measured on a long log.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -35,47 +34,42 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 		return value, p
 	}
 	defer who.GiveBack(Uploads, 1)
-	body := &chargedBody{Reader: http.MaxBytesReader(nil, r.Body, api.MaxBody), turn: turn, who: who.Share}
-	if r.ContentLength <= smallBody || body.charge(r.ContentLength) {
-		value, p = parse(body)
+	body := &chargedBody{Reader: http.MaxBytesReader(nil, r.Body, api.MaxBody), who: who.Share}
+	if size := r.ContentLength; size > smallBody {
+		if p := who.Await(turn, BodyBytes, size); p != nil {
+			return value, p
+		}
+		body.taken = size
 	}
-	body.settle(r)
-	p = cmp.Or(body.refusal, p)
+	if value, p = parse(body); body.refusal != nil {
+		who.GiveBack(BodyBytes, body.taken) // at once, so that the others can end
+		return value, body.refusal
+	} else if body.taken > 0 {
+		context.AfterFunc(r.Context(), func() { who.GiveBack(BodyBytes, body.taken) })
+	}
 	if p == nil { // it may have been revoked while the body came
 		_, p = who.gate.authenticate(r)
 	}
 	return value, p
 }
 
-// chargedBody takes BodyBytes for a large body. One that states no length counts as the largest from when it proves large until it ends.
+// chargedBody takes BodyBytes as a large body that has stated no length arrives. It never waits, since several would wait for one another.
 type chargedBody struct {
 	io.Reader
-	turn        context.Context
 	who         *Share
 	read, taken int64
 	refusal     *api.Problem
 }
 
-func (b *chargedBody) charge(size int64) bool {
-	if b.refusal = b.who.Await(b.turn, BodyBytes, size); b.refusal == nil {
-		b.taken = size
-	}
-	return b.refusal == nil
-}
-
 func (b *chargedBody) Read(into []byte) (int, error) {
-	if b.read > smallBody && b.taken == 0 && (b.refusal != nil || !b.charge(api.MaxBody)) {
+	n, err := b.Reader.Read(into)
+	if b.read += int64(n); b.refusal == nil && b.read > max(smallBody, b.taken) {
+		if b.refusal = b.who.Take(BodyBytes, b.read-b.taken); b.refusal == nil {
+			b.taken = b.read
+		}
+	}
+	if b.refusal != nil {
 		return 0, b.refusal
 	}
-	n, err := b.Reader.Read(into)
-	b.read += int64(n)
 	return n, err
-}
-
-// settle keeps only the body's true length, until the request is answered.
-func (b *chargedBody) settle(r *http.Request) {
-	if kept := min(max(b.read, r.ContentLength), b.taken); b.taken > 0 {
-		b.who.GiveBack(BodyBytes, b.taken-kept)
-		context.AfterFunc(r.Context(), func() { b.who.GiveBack(BodyBytes, kept) })
-	}
 }

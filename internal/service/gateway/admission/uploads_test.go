@@ -67,3 +67,12 @@ func TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens(t *testing.T) {
 		}
 	})
 }
+
+func TestABodyWithoutALengthCountsOnlyAsItArrives(t *testing.T) {
+	who := NewPool(defaultLimits(100)).NewShare("payer")
+	for i := range 32 {
+		if _, err := io.Copy(io.Discard, &chargedBody{Reader: bytes.NewReader(make([]byte, 2*smallBody)), who: who}); err != nil {
+			t.Fatalf("beside %d unfinished ones, it gets %v", i, err)
+		}
+	}
+}

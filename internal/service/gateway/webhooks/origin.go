@@ -109,7 +109,7 @@ func (s *sender) applySettings() {
 // composeNext lets a cursor that has gone back for want of notes stop at the horizon. Nearly every such cursor was sound.
 func (s *sender) composeNext(ctx context.Context) (message, error) {
 	m, err := s.compose(ctx, s.at, 0)
-	if beyond, is := errors.AsType[*history.BeyondHorizon](err); is && s.at.Sending != 0 && s.at.After < s.origin.Unnoted {
+	if beyond, is := errors.AsType[*history.BeyondHorizon](err); is && s.at.After < s.origin.Unnoted {
 		return message{through: min(beyond.Floor, s.origin.Unnoted)}, nil
 	}
 	return m, err

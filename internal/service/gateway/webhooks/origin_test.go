@@ -83,10 +83,12 @@ func TestACursorWithoutNotesPassesNothingThatWasNeverSent(t *testing.T) {
 	if corrected := begin(50, cursorFile{cursor: upgraded.at, origin: upgraded.origin}); upgraded.at.After != 6000 || corrected.at.After != 50 {
 		t.Errorf("it begins after %d, and after %d once after is corrected", upgraded.at.After, corrected.at.After)
 	}
-	quiet := begin(1, cursorFile{cursor: cursor{5000, 4000}})
-	quiet.Source = forgetful{floor: 4500}
-	if m, err := quiet.composeNext(t.Context()); err != nil || m.through != 4500 {
-		t.Errorf("if its last message is beyond the horizon, it goes on after %d, with %v", m.through, err)
+	for _, sent := range []uint64{0, 4000} {
+		quiet := begin(1, cursorFile{cursor: cursor{5000, sent}})
+		quiet.Source = forgetful{floor: 4500}
+		if m, err := quiet.composeNext(t.Context()); err != nil || m.through != 4500 {
+			t.Errorf("if it has sent nothing since %d, beyond the horizon, it goes on after %d, with %v", sent, m.through, err)
+		}
 	}
 }
 
