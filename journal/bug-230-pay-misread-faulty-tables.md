@@ -22,3 +22,6 @@ Two cells may be one number if no quote parts them, they read as people write an
 **And again,** on the branch `tried-230-refuse-every-short-number`: refusing any cell after the amount that begins with up to three digits. It closes the gap, and refused seven of the test's sound files, with references such as `01/2027`, `10% bonus` and `101`.
 `12,50 net pay` and `950,40 hours overtime` have the same form, so no rule takes only one, and e0575b3's guide allows the second. Of a decimal that passes, the whole part is paid, in the minor units that the column has.
 `TestADecimalCommaBeforeAnyWordsIsRefused` is expected to fail.
+
+**Further forms.** A model that tested `pay` had 1 paid for `1,200.00 Invoice 7`, and 200 for an unquoted `Bonus of 1,200` before the amount. The first is refused now, and the second if rows are uneven
+(`TestTheEndOfANumberInAnEarlierCellIsNoAmount`). `12,5000` still passes, like any amount before a numbered reference.

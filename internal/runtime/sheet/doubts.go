@@ -31,9 +31,11 @@ var (
 	// fixedLength is a UUID or an IBAN, of which a part is never valid.
 	fixedLength = regexp.MustCompile(uuid.String() + `|^XT`)
 	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
-	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
+	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d{1,3},\d{3}\.\d\d\pZ.*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
 	// oddNumber, such as 250000,101, is far more often two cells.
 	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
+	// textWithNumber ends in one that has a comma.
+	textWithNumber = regexp.MustCompile(`\d,\d{1,3}$`)
 )
 
 func withoutSpace(text string) string { return strings.Join(strings.Fields(text), "") }
@@ -70,6 +72,8 @@ func (t *Table) checkDoubts(cells []string) error {
 			return t.errSplit(both)
 		case t.split == nil && oddNumber.MatchString(both):
 			t.split = t.errSplit(both)
+		case t.split == nil && both != "" && t.endsEarlierNumber(cells, column):
+			t.split = t.At(fmt.Errorf("%.40q may be one cell or two; put it, or its first part, in quotes", cells[column-1]+","+cells[column]))
 		}
 	}
 	if t.ragged {
@@ -113,6 +117,12 @@ func (t *Table) joined(cells []string, column int) string {
 		return ""
 	}
 	return head + "," + strings.TrimSpace(cells[column+1])
+}
+
+// endsEarlierNumber reports whether a number may belong to the text before it, as in Bonus of 1,200, and the next cell in its place.
+func (t *Table) endsEarlierNumber(cells []string, column int) bool {
+	return column > 0 && !slices.Contains(t.columns[:t.required], column-1) && !t.isQuoted(column-1) &&
+		textWithNumber.MatchString(cells[column-1]+","+cells[column]) && isNumber(strings.TrimSpace(cells[column+1]))
 }
 
 func (t *Table) isQuoted(column int) bool {

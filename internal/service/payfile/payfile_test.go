@@ -91,7 +91,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	for _, amount := range []string{
 		"1,200", "1, 200", "1,200 kr", "1,200kr.", "1,200\u00a0zł", "1,200 Swedish kronor", "1,200.50 US$", "1,200.-", "1,200/-", "1,200円",
 		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000", "12,50 € brutto", "12,50euros",
-		"12,50 Swedish kronor", "12,- € brutto", "12,5euros",
+		"12,50 Swedish kronor", "12,- € brutto", "12,5euros", "1,200.00 Invoice 7",
 	} {
 		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
@@ -112,6 +112,18 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	} {
 		if f, err := payfile.ReadCSV([]byte(text+"\n"), nil, 0); err != nil || f.Rows[len(f.Rows)-1].Amount != amount {
 			t.Errorf("%q gives %+v, %v", text, f, err)
+		}
+	}
+}
+
+func TestTheEndOfANumberInAnEarlierCellIsNoAmount(t *testing.T) {
+	const uneven = "key,from,to,reference,amount,note\n1,0:1,1:2,Rent,950\n2,0:1,1:3,"
+	for rest, sound := range map[string]bool{
+		"Bonus of 1,200,120000": false, "Fee of 12,50,1250": false,
+		`"Bonus of 1,200",120000`: true, `"Invoice 1",200,120000`: true, "Invoice 1,200,paid": true, "Invoice 1,2000,7": true,
+	} {
+		if _, err := payfile.ReadCSV([]byte(uneven+rest+"\n"), []string{"note"}, 0); (err == nil) != sound {
+			t.Errorf("%q gives %v", rest, err)
 		}
 	}
 }
