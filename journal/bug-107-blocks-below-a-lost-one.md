@@ -24,6 +24,7 @@ D1a's run that fetched nothing was not traced. It depended on a manifest, which 
 | **Once the log has gone on since it came, if it stands under the roster then in force** | Its signers' keys were still trusted when it came. `internal/protocol/catchup/sightings.go` |
 
 `TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without this, and `TestASealIsJudgedByTheRosterThatWasInForceWhenItCame` offers the forgeries.
+It is slow. A model that tested it on real processes, with 7 of about 500 blocks lost, saw it take 195 s, and under protocol 3 it had not finished after 400 s.
 Seals do not tell two logs apart. So if the scheme has accepted a second log, a liar could fill such a stretch from the first.
 
 **What remains** cannot be proved: a seal by keys that have since been replaced, or any seal while the log stands still, which is all that a validator that is cut off sees too.

@@ -12,5 +12,15 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Cost.** A reader that pauses for that long has its shards gathered again.
 
-**Left.** A soak of 20 minutes after this fix still fails, though on no validator and not on the audit. The live heap of the gateway without a horizon went from 23.2 to 28.6 MiB, mostly in one step. No profile was taken, so the cause is not known.
-The test also counted two gateways' open files as growth, from 47 to 59. Those go up and down between 42 and 65, and ended below 50.
+**The soak.** Twenty minutes still failed on the live heap of the gateway without a horizon, from 24.2 to 27.8 MiB. Heap profiles of each minute showed these gains:
+
+| What | Gain | Verdict |
+|---|---|---|
+| Verdicts on returns | 1.3 MiB, on the way to a million entries | Those that the history gives again are now forgotten. `TestOnlyVerdictsThatWereHardToReachAreKeptForLong` shows that |
+| Filters of keys | 0.6 MiB | Two bytes for each key, up to the documented 1 GiB |
+| Buffers and recent blocks | The rest, within the profiles' noise | They seem to stay as large as the longest pause has made them |
+
+The open files that it had counted were its own load's idle connections after a pause.
+
+**Left.** With that fix and the same faults, the verdicts no longer showed, and that heap went from 22.5 to 26.2 MiB, where 25.8 would pass. Nothing else grew. Both runs shared their cores with other tests.
+That one series of `TestNothingGrowsUnderLoadAndFaults` is expected to fail.

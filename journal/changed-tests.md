@@ -446,3 +446,8 @@ These verdicts are a model's, which wrote none of those changes. It wrote the te
 | The guards of `TestAWipedValidatorFetchesWhatItsArchivesLack` and `TestAnyMixtureOfDamagedBackupsIsRightOrRebuilt` | The old ones fail on right behaviour, by chance. Their checks of the promise are the same |
 | `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` | It runs only under protocol 3. It takes minutes, and a second run was not tried |
 | New plots of the searching liar | They begin with protocol 3, and never edit a version or `NewOperators` |
+
+## The soak
+
+- Its load closes a connection after 10 idle seconds. Those that a pause had left counted as the gateway's files and goroutines for two minutes. No limit has changed.
+- The heap of its gateway without a horizon is an expected failure, for a gain of up to 4 MiB (bug 127).
