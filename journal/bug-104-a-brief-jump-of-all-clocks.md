@@ -13,4 +13,4 @@ The doubt ends sooner if the clock goes back, or if a seal agrees with it, so on
 
 **Cost.** A true correction of over a third of the clocks at once stops the log for 15 s.
 
-**Still open.** An error that lasts longer, or that is there when validators start. `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail.
+**Still open.** An error that lasts longer, or that is there when validators start. `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. So is the black-box scenario `fast-clocks`, in exactly three promises.

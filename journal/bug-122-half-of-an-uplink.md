@@ -1,6 +1,6 @@
 # 122: at half of a leader's uplink, a backlog does not drain (open)
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: c88b187. Status: current.
 
 **How it shows.** See [H2u](bug-h2u-a-leaders-uplink.md). This is a further attempt, in the simulator at 4 × 7.
 
@@ -18,6 +18,15 @@ The figures are seconds, 20 s after a cut of 2 s, for four seeds. The limit is 1
 | The room shrinks if a certificate takes 100 ms more than the least | 7 to 12 | 0.9 to 1.6 |
 | The same with 50 ms | 14 to 17 | 4.7 to 5.8 |
 
-**Why it is open.** The rule with 100 ms helps the real writer, but misses the limit, and half that time is worse than no rule. A leader cannot tell a slow link from busy processors, where smaller batches do harm. It was not kept.
+Two later rules went by whether the leader's last large batch was certified yet. They are on the branch `tried-122-124-by-variable`.
+
+| Tried | The test's seed | Four seeds |
+|---|---|---|
+| Nothing | 12.0 | 12 to 20 |
+| The next batch is cut to 320 KiB | 11.8 | |
+| After two rounds, bookings get half of that batch's size | 3.8 | 4 to 20 |
+| Both | 12.8 | |
+
+**Why it is open.** No rule meets the limit. A leader also cannot tell a slow link from busy processors, where smaller batches do harm. None was kept.
 
 **Test.** The case of a half in `TestALoadFlowsOnANarrowerUplink` is expected to fail.

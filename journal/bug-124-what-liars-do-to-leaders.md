@@ -1,6 +1,6 @@
 # 121, 123 and 124: what liars can do to leaders (partly open)
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: c88b187. Status: current.
 
 **How they show.** All in the simulator: see [a leader that orders only overdue bundles](bug-l7-only-overdue-bundles.md) for 121, and [the seeds](seeds-that-passed-by-luck.md) for the others.
 
@@ -12,11 +12,13 @@ Doing so after any failure held up the other lanes when no bench could end it, w
 
 **Cost.** If a leader dies and its successor needs a second try, that height's bundles are all sent again.
 
-**Open.**
+**Open.** [121](bug-121-a-leader-that-takes-no-bookings.md) and [123](bug-123-three-committees-left-out.md) have entries of their own. These attempts are on the branch `tried-122-124-by-variable`.
 
-| Bug | What was tried |
-|---|---|
-| 123: a leader of the seal may leave out three committees | Counting every wrong against it, whatever the committee. `TestALeaderThatLeavesOutBatchesIsDeposed` then fails: one committee whose slots are fenced deposes an honest leader |
-| 124: deaf successors stretch a tenure to 2.45 s | Nothing. Search seed 9205223 is kept as a plot, and `TestDeafSuccessorsStretchNoTenure` is expected to fail |
-| 124: shunning leaves a scar | Nothing. Seeds 7200847 and 9205373 now draw other plots, which pass, so no test shows it |
-| 121: a leader that takes no bookings stays | Nothing new. Members could depose one that orders only what they watch, but a processor that alarms all its bundles would then depose honest leaders of a quiet lane |
+| Bug | Tried | What happened |
+|---|---|---|
+| Deaf successors stretch a tenure past 2.4 s | Wary voters give nearer successors half their time, or none | No change |
+| | A successor's time no longer grows with the fleet's pace | The saved plot passes, and so do 60 seeds of it, of which 5 had failed. But with eight liars in a row, at least 8 of 30 still fail. It also gives a busy fleet's honest successors less time, which was not measured under a real load. It was not kept |
+| Shunning leaves a scar | A first forgery costs 3 s, and not 30 | Seed 9205373's plot uses 12% of its limit, and not 76%. But a liar need only forge twice, and gets one more forgery in each half minute. It was not kept |
+
+The published bound allows a tenure for each of those successors. `TestDeafSuccessorsStretchNoTenure` is expected to fail.
+`TestShunningLeavesNoScar` may: its plot fails at e0575b3, and passes now with nothing mended.

@@ -148,13 +148,20 @@ func TestALeaderWhoseHeadersHaveAFalseVersionIsReplaced(t *testing.T) {
 }
 
 func TestDeafSuccessorsStretchNoTenure(t *testing.T) {
-	plot, err := ReadPlot("testdata/open-plots/three-deaf-leaders-in-a-row.json")
+	playOpenPlot(t, "three-deaf-leaders-in-a-row", "tenure")
+}
+
+// playOpenPlot plays a plot that may break one limit, and no other.
+func playOpenPlot(t *testing.T, name, verdict string) {
+	plot, err := ReadPlot("testdata/open-plots/" + name + ".json")
 	if err != nil {
 		t.Fatal(err)
 	}
 	o := plot.Play(Options{})
-	if o.Failure != "" && o.Verdict() != "tenure" {
+	if o.Failure != "" && o.Verdict() != verdict {
 		t.Fatal(o.Failure)
 	}
 	expected.Require(t, o.Failure == "", "%s", o.Failure)
 }
+
+func TestShunningLeavesNoScar(t *testing.T) { playOpenPlot(t, "forgers-that-are-shunned", "scar") }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -61,4 +62,23 @@ func TestALeaderOfTheSealThatFencesEverySlotGainsOneDrawForEachEpoch(t *testing.
 
 func TestEpochsAreCutShortAmongFaultsAndLiars(t *testing.T) {
 	requireReached(t, sweep(t, *seeds/15, only(t, "cut-epochs")), "epoch cut short")
+}
+
+func TestALaneThatStopsTwiceInAnEpochGetsOtherMembersTwice(t *testing.T) {
+	playTimed(t, 1, Shape{Committees: 1, Size: 4, Reserves: 9, Protocol: ledger.Protocol5}, func(h *timed) {
+		stop := func() {
+			for _, id := range h.referee.head().Epoch.Plan.Committees[0].Members[:2] {
+				m := h.byID[id]
+				m.kill()
+				m.faulty, m.dead = true, true
+			}
+			h.pay(1)
+		}
+		stop()
+		h.requireAnswers(h.bound(2), time.Minute)
+		stop()
+		h.runFor(h.bound(2))
+		expected.Require(t, h.payer.waiting == 0, "the transfer is unanswered after %v", h.bound(2))
+		h.requireAnswers(time.Minute, time.Minute)
+	})
 }
