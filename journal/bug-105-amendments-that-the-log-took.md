@@ -25,3 +25,5 @@ Both were worked through, and neither was built:
 | Validators' signed word, in the entry | It needs new messages, and an override for a fleet whose holders are already lost. It is the roll call's word again, and as stale by the handover |
 
 Every writer that ships is the Go client, which refuses any change of validators without `AcceptAmendmentRisks`. So what remains takes a threshold of approvals, and then an override or a writer of one's own.
+
+A second model that checked this combined the two: the log could demand the signed word unless the approved bytes have the flag. An override would then take the approvers, and not one submitter. That is untried.

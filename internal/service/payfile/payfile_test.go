@@ -120,7 +120,7 @@ func TestTheEndOfANumberInAnEarlierCellIsNoAmount(t *testing.T) {
 	const uneven = "key,from,to,reference,amount,note\n1,0:1,1:2,Rent,950\n2,0:1,1:3,"
 	for rest, sound := range map[string]bool{
 		"Bonus of 1,200,120000": false, "Fee of 12,50,1250": false,
-		`"Bonus of 1,200",120000`: true, `"Invoice 1",200,120000`: true, "Invoice 1,200,paid": true, "Invoice 1,2000,7": true,
+		`"Bonus of 1,200",120000`: true, `"Invoice 1",200,120000`: true, "Invoice 1,200,paid": true, "Invoice 1,2000,7001": true,
 	} {
 		if _, err := payfile.ReadCSV([]byte(uneven+rest+"\n"), []string{"note"}, 0); (err == nil) != sound {
 			t.Errorf("%q gives %v", rest, err)
