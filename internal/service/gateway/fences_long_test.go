@@ -6,10 +6,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // To a gateway, a copy that a proxy or a pause has delayed is one that is sent after the rejection.
@@ -18,12 +20,21 @@ func TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain(t *testing.
 	b, uetr, contradicted := startBanks(t), uuid.NewString(), uuid.NewString()
 	local := sample(t, "pain.001", "1:85", "1:1", "1:86", "1:1")
 	local = regexp.MustCompile("<Dt>.*</Dt>").ReplaceAllString(local, tag("DtTm", "2026-03-02T09:00:00"))
-	b.begin(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "1", "")))
-	b.begin(t, b.payer, pacs008(credit(3, tag("UETR", contradicted), "1", "")))
+	hold := func(uetr, to string) {
+		h := held(0, "0:2", to, 1000, time.Hour)
+		h.Key = ledger.Key(uuid.MustParse(uetr))
+		pay(t, b.payer, h)
+	}
+	hold(uetr, "1:2")
+	hold(contradicted, "1:3")
 	with := func(uetr, more string) string {
 		return strings.Replace(pacs002(uetr, "ACSP", ""), "</GrpHdr>", "</GrpHdr>"+more, 1)
 	}
 	both := strings.Replace(with(contradicted, tag("TxInfAndSts", tag("OrgnlUETR", contradicted)+tag("TxSts", "RJCT"))), "<NbOfTxs>1", "<NbOfTxs>2", 1)
+	back := pacs004("R-1", tag("OrgnlClrSysRef", pay(t, b.payer, transfer(100, "0:4", "1:4", 1000))[0].Position), "1")
+	pay(t, b.payee, transfer(100, "1:4", "1:7", 1000))
+	opposed := uuid.NewString()
+	hold(opposed, "1:5")
 	var key uint64
 	logEnd := func(c *api.Caller, from string) uint64 {
 		key++
@@ -36,6 +47,8 @@ func TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain(t *testing.
 		{b.payer, "0:8", local, regexp.MustCompile("<CreDtTm>[^<]*").ReplaceAllString(local, "<CreDtTm>2026-03-02T09:00:00+01:00"), "RJCT DT01 RJCT DT01", "ACSC ACSC"},
 		{b.payee, "1:8", with(uetr, tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", tag("OrgnlNbOfTxs", 7)))), with(uetr, ""), "RJCT FF01", "ACSC"},
 		{b.payee, "1:8", both, with(contradicted, ""), "RJCT FF01 RJCT FF01", "ACSC"},
+		{b.payee, "1:8", strings.Replace(back, "</GrpHdr>", "</GrpHdr>"+tag("OrgnlGrpInf", group("camt.056.001.08", "")), 1), back, "RJCT FF01", "ACSC"},
+		{b.payee, "1:8", with(opposed, tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", tag("GrpSts", "RJCT")))), with(opposed, ""), "RJCT FF01", "ACSC"},
 	} {
 		for range 2 {
 			want(t, "the faulty message", b.send(t, c.sender, c.faulty).statuses(), c.rejection)

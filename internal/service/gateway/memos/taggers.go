@@ -49,20 +49,24 @@ func OpenTaggers(dir string, log *slog.Logger) (*TaggerFolder, []keys.Tagger, er
 	return f, slices.Clone(f.kept), nil
 }
 
-// Keep adds the Taggers of some keys.
+// Keep adds the Taggers of some keys, and writes again any file that has been deleted or damaged.
 func (f *TaggerFolder) Keep(held []*keys.MemoPrivate) error {
 	for _, key := range held {
-		t := key.Tagger()
-		if slices.Contains(f.kept, t) {
+		if t := key.Tagger(); !slices.Contains(f.kept, t) {
+			f.kept = append(f.kept, t)
+		}
+	}
+	for _, t := range f.kept {
+		path := filepath.Join(f.dir, hex.EncodeToString(t.Public[:]))
+		if data, err := os.ReadFile(path); err == nil && slices.Equal(data, record(t)) {
 			continue
 		}
 		if err := durable.MkdirAll(f.dir, 0o700); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(filepath.Join(f.dir, hex.EncodeToString(t.Public[:])), record(t), 0o600); err != nil {
+		if err := durable.WriteFile(path, record(t), 0o600); err != nil {
 			return err
 		}
-		f.kept = append(f.kept, t)
 	}
 	return nil
 }

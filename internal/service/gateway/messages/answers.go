@@ -132,7 +132,7 @@ func (x *exchange) commitAnswers(ctx context.Context, deadline time.Time, indexe
 	entries := make([]ledger.Entry, len(indexes))
 	for k, i := range indexes {
 		if f := fences[i]; f.opens || x.transactions[i].Fault != nil {
-			entries[k] = ledger.Entry{Kind: ledger.Claim, Key: f.keys[0]}
+			entries[k] = ledger.Entry{Kind: ledger.Claim, Key: f.keys[0], Condition: &ledger.Condition{Era: n.era}}
 		} else {
 			entries[k] = entryOf(i)
 			entries[k].Condition = &ledger.Condition{Free: f.keys, Era: n.era}
@@ -146,14 +146,14 @@ func (x *exchange) commitAnswers(ctx context.Context, deadline time.Time, indexe
 	return outcomes, err
 }
 
-// fenceAnswers takes back each rejection that a waiting copy could belie, and judges that answer again once its fence is closed.
+// fenceAnswers takes back each rejection, and judges that answer again once its fence is closed. Nearly any fault of an answer can come of its group.
 func (x *exchange) fenceAnswers(ctx, overtime context.Context) {
 	if x.refused && !slices.ContainsFunc(x.statuses, func(s iso20022.Status) bool { return s.Final() && s.Position != 0 }) {
 		return // it gets no statuses at all
 	}
 	var rejected []int
 	for i, s := range x.statuses {
-		if t := &x.transactions[i]; s.Final() && s.Position == 0 && t.Identified && t.Entry.Kind != 0 && needsFence(t) {
+		if t := &x.transactions[i]; s.Final() && s.Position == 0 && t.Identified && t.Entry.Kind != 0 {
 			rejected, x.statuses[i] = append(rejected, i), iso20022.Status{}
 		}
 	}
@@ -214,7 +214,6 @@ func (x *exchange) withoutContradictions(answering []int) []int {
 		if !contradicted[x.statuses[i].Position] {
 			return false
 		}
-		x.transactions[i].Circumstantial = true
 		x.reject(i, iso20022.BadFormat, "the message both accepts and refuses this payment; send one answer")
 		return true
 	})

@@ -65,6 +65,9 @@ func (x *exchange) logReturns(ctx, overtime context.Context, deadline time.Time,
 		byPayment[payment] = append(byPayment[payment], i)
 	}
 	commit := func(chain []ledger.Entry) ([]client.Result, error) {
+		if chain[len(chain)-1].Kind == ledger.Claim { // it only opens the return's fence
+			return x.payments.CommitBy(overtime, deadline, chain)
+		}
 		if err := admission.Submitting(overtime, chain...); err != nil {
 			return nil, err
 		}

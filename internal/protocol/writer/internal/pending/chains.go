@@ -72,7 +72,7 @@ func (s *Set) submitChain(chain []ledger.Entry, waiters []Waiter) {
 		return
 	}
 	if broken == env.Pending && last.Condition != nil {
-		s.conditions[last.Key] = last.Condition
+		s.keepCondition(last)
 	}
 	for i := range chain {
 		switch {
@@ -167,7 +167,7 @@ func (s *Set) park(key ledger.Key, chain []ledger.Entry, waiters []Waiter) {
 func (s *Set) settle(key ledger.Key) {
 	s.answered = append(s.answered, key)
 	if len(s.conditions) > 0 {
-		delete(s.conditions, key)
+		s.dropCondition(key)
 	}
 	if len(s.parked) > 0 {
 		s.released = append(s.released, s.parked[key]...)

@@ -1,6 +1,8 @@
 package pending
 
 import (
+	"slices"
+
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -15,6 +17,9 @@ func (s *Set) awaited(chain []ledger.Entry) (_ ledger.Key, found bool) {
 		if s.isPending(chain[i].Key) {
 			return chain[i].Key, true
 		}
+		if answers := s.guarded[chain[i].Key]; len(answers) > 0 {
+			return answers[0], true
+		}
 	}
 	if c := chain[len(chain)-1].Condition; c != nil {
 		for _, key := range c.Free {
@@ -24,6 +29,26 @@ func (s *Set) awaited(chain []ledger.Entry) (_ ledger.Key, found bool) {
 		}
 	}
 	return ledger.Key{}, false
+}
+
+// keepCondition notes that of an entry which is being queued.
+func (s *Set) keepCondition(e *ledger.Entry) {
+	if s.conditions[e.Key] = e.Condition; e.Kind.Resolves() {
+		for _, key := range e.Condition.Free {
+			s.guarded[key] = append(s.guarded[key], e.Key)
+		}
+	}
+}
+
+func (s *Set) dropCondition(of ledger.Key) {
+	if c := s.conditions[of]; c != nil && len(s.guarded) > 0 {
+		for _, key := range c.Free {
+			if s.guarded[key] = slices.DeleteFunc(s.guarded[key], func(answer ledger.Key) bool { return answer == of }); len(s.guarded[key]) == 0 {
+				delete(s.guarded, key)
+			}
+		}
+	}
+	delete(s.conditions, of)
 }
 
 // unmet returns Pending if a condition holds. Otherwise it gives the record of the first key that is not free, if there is one.

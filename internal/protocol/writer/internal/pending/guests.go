@@ -45,7 +45,7 @@ func (s *Set) hostChain(chain []ledger.Entry) {
 		return
 	}
 	if last.Condition != nil {
-		s.conditions[last.Key] = last.Condition
+		s.keepCondition(last)
 	}
 	s.waiters, s.guests = s.waiters+len(chain), s.guests+len(chain)
 	for i := range chain {
