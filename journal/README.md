@@ -534,3 +534,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [541: killed audits left drafts of checkpoints for good](bug-541-drafts-of-killed-audits.md)
 - [560: a dead committee was taken for a distant one](bug-560-dead-committee-taken-for-distant.md)
 - [561: an endorsement that was kept from the leader silenced its voters](bug-561-early-endorsement-silences-voters.md)
+- [A return under a corrected header got `AM09` for ever](bug-503-corrected-return-stays-rejected.md)
+- [One copy of a rejected answer still settled its payment](bug-504-answers-that-passed-their-fence.md)
+- [A folder that was emptied under its gateway stayed without its tagger](bug-505-emptied-folder-loses-its-tagger.md)
+- [542: a validator served abandoned blocks that lay above a hole](bug-542-abandoned-blocks-above-a-hole.md)
+- [543: a lock above an abandoned block stopped the log](bug-543-a-lock-above-an-abandoned-block.md)
+- [544: a backup that had rejoined under e0575b3 was doubted at the next upgrade](bug-544-a-restore-under-the-old-program.md)
+- [580: a kill at the end of a rotation left the replaced key on disk](bug-580-a-kill-left-the-replaced-key.md)
