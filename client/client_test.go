@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -218,6 +219,13 @@ func testRotation(p *processor) {
 		p.Errorf("the retry got %+v, %v", again, err)
 	}
 	p.audit(append(results, p.commit(p.open(client.Options{Key: next}), p.payments(12, 1)...)...))
+
+	unknown := p.open(client.Options{Key: keys.Generate()}) // as after a rotation that the validators have lost
+	var refusal error
+	e2e.Eventually(p, "a refusal", func() bool { refusal = unknown.KeyError(); return refusal != nil })
+	if !errors.Is(refusal, client.ErrWrongKey) || !strings.Contains(refusal.Error(), "restored from backups") {
+		p.Errorf("a key that the log lacks gave: %v", refusal)
+	}
 }
 
 func testReads(p *processor) {

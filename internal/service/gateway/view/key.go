@@ -39,7 +39,7 @@ func (v *View) WrongKey() *api.Problem {
 	} else {
 		return nil
 	}
-	return api.Problemf(api.WrongKey, "%v; use another gateway, and restart this one with the present key of processor %d as --key-file",
+	return api.Problemf(api.WrongKey, "%v; use another gateway, and restart this one with the key that the log has for processor %d as --key-file",
 		reason, v.Processor)
 }
 
