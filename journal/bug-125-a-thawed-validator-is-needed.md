@@ -20,6 +20,9 @@ The machine's other load rose during the second and third, so they show no loss 
 
 **Tests.** `TestALaneThatHasLostItsQuorumsGetsOtherMembers`, `TestALeaderOfTheSealThatFencesEverySlotGainsOneDrawForEachEpoch`, and the scenario `cut-epochs`. Of its first 400 seeds, 166 cut an epoch and none failed.
 
+**Tried by another.** A lane that had stopped late in one epoch had the next cut at once, although its draw had mended the lane. The window now begins again with each epoch.
+`TestANewEpochHasAWindowBeforeItIsCutShort` fails without that.
+
 **Cost.** Liars can double the number of draws, and of quotas that count by epochs. A pending amendment takes effect at the cut, with 2.4 s of notice. The schedule's state has eight more bytes.
 
 **Still open.** A lane that stops again in the rest of that epoch, a seal that itself needs the thawed validator, and protocols 3 and 4.

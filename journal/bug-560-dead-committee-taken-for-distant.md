@@ -14,4 +14,7 @@ Rounds decide when, so all validators agree. The two scripts now give 0.1 s and 
 
 **Tests.** `TestADeadCommitteeIsNotTakenForADistantOne` fails without the fix. `TestADeadCommitteeWorksOnceADistantMemberIsBack` is the other side.
 
+**Tried by another.** A committee that had stopped for 2 s left its need behind, and a dead one was then waited for that long. A dead committee's slots now get no other's need.
+`TestADeadCommitteeIsNotWaitedForAsLongAsAnotherOnceNeeded` fails without that.
+
 **Cost.** A dead committee whose quorum returns with a distant member may wait 4.8 s more. Until then it slows an eighth of the rounds.

@@ -16,7 +16,9 @@ type Seed struct {
 }
 
 // Seeds is the list. Any change to the protocol makes a seed play another run, so one that passes is reported, and fails nothing.
-var Seeds = []Seed{}
+var Seeds = []Seed{
+	{Scenario: "everything", Number: 56701344, Bug: "562"},
+}
 
 // ListedSeed returns the entry for a run, if it has one.
 func ListedSeed(scenario string, number uint64) (Seed, bool) {

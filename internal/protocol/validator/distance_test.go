@@ -83,12 +83,13 @@ func (c *cluster) payInEveryRound(d time.Duration) uint64 {
 	return lags[len(lags)/2]
 }
 
+const usualFence = 4 // rounds
+
 func TestADeadCommitteeIsNotTakenForADistantOne(t *testing.T) {
 	for seed := range uint64(4) {
 		c, _, plain := withTwoCommittees(t, seed)
 		before := c.payInEveryRound(2 * time.Second)
 		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = true, true
-		const usualFence = 4 // rounds
 		if after := c.payInEveryRound(20 * time.Second); after > before+usualFence || c.events["seal_view"] > 0 {
 			t.Errorf("seed %d: the seal lags by %d rounds, and before by %d; the events are %v", seed, after, before, c.events)
 		}
@@ -111,6 +112,22 @@ func TestADeadCommitteeWorksOnceADistantMemberIsBack(t *testing.T) {
 			if c.now.After(bound) {
 				t.Fatalf("seed %d: it is still stalled; the events are %v", seed, c.events)
 			}
+		}
+	}
+}
+
+func TestADeadCommitteeIsNotWaitedForAsLongAsAnotherOnceNeeded(t *testing.T) {
+	for seed := range uint64(4) {
+		c, committee, plain := withTwoCommittees(t, seed)
+		before, at := c.payInEveryRound(2*time.Second), c.log.Epoch()
+		others := slices.DeleteFunc(slices.Clone(at.Plan.Committees[1-committee].Succession[1:]), func(id ledger.ValidatorID) bool { return id == at.SealLeader })
+		c.nodes[others[0]].dead, c.nodes[others[1]].dead = true, true
+		c.payInEveryRound(2 * time.Second)
+		c.nodes[others[0]].dead, c.nodes[others[1]].dead = false, false
+		c.payInEveryRound(5 * time.Second)
+		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = true, true
+		if after := c.payInEveryRound(20 * time.Second); after > before+usualFence {
+			t.Errorf("seed %d: the seal lags by %d rounds, and before by %d; the events are %v", seed, after, before, c.events)
 		}
 	}
 }

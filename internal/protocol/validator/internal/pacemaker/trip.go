@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -67,13 +68,26 @@ func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool) {
 
 // trip returns the estimate, or zero if the configured times will do.
 func (p *Pacemaker) trip() time.Duration {
-	t, grace := &p.trips, p.usual.Grace
+	t := &p.trips
 	trip := slices.Min(t.commits[:])
 	for c := range p.env.Params.Committees {
 		if n := &t.needs[c]; n.trip > 0 && !n.futile {
 			trip = max(trip, n.trip-p.env.Now.Sub(n.at)/tripMemory)
 		}
 	}
+	return p.bounded(trip)
+}
+
+// DeadlinesFor returns the deadlines for a committee's slots. One that seems dead gets none of the time that others have needed.
+func (p *Pacemaker) DeadlinesFor(committee int) env.Deadlines {
+	if !p.trips.needs[committee].futile {
+		return p.env.Timing
+	}
+	return p.deadlines(p.bounded(slices.Min(p.trips.commits[:])))
+}
+
+func (p *Pacemaker) bounded(trip time.Duration) time.Duration {
+	grace := p.usual.Grace
 	if trip < grace*3/2 {
 		return 0
 	}
