@@ -451,3 +451,14 @@ These verdicts are a model's, which wrote none of those changes. It wrote the te
 
 - Its load closes a connection after 10 idle seconds. Those that a pause had left counted as the gateway's files and goroutines for two minutes. No limit has changed.
 - The heap of its gateway without a horizon is an expected failure, for a gain of up to 4 MiB (bug 127).
+
+A second reader found the second as strict, since the limit stays and a larger miss fails. The first changes the workload, as said above.
+
+## Black-box scenarios that copy folders
+
+Copies no longer vote by themselves, so `power` and `retired` did not reach their faults. No limit has changed.
+
+- `power`, `sick-disks`, `storm` and `coded-power` move their validators to new disks one at a time, where they moved all at once.
+- `retired`, `only-thief` and `audit-fork` start their copies with `--trust-journal`. The last now also requires that they vote.
+
+Each passed once with seed 1, and so did `full-disk`. Nobody else has read these changes, or the stamps of `TestEmptyValidatorFetchesImportedProfiles`.
