@@ -8,6 +8,8 @@ Date: 2027-01-09. Commit: fc5dc35. Status: current.
 
 **Fix.** A copied stamp does not count if such a program has voted since it was copied. The folder is then judged [by its births](bug-101-unmarked-backups.md), as one without a stamp is.
 
-**Test.** A case of `TestAFolderWithoutAStampIsJudgedByItsBirth` fails without the fix.
+It is then stamped afresh. A model that tested the first fix had it doubted at the second start.
+
+**Test.** Two cases of `TestAFolderWithoutAStampIsJudgedByItsBirth` fail without the fix.
 
 **Cost.** None. A folder whose newest segment has votes for under three blocks is still doubted.

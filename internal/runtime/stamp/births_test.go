@@ -30,6 +30,12 @@ func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
 		"an adopted copy":                                      {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
 		"a stamped backup that has voted since without stamps": {func(m *machine, _ *Journal) { m.stampAsACopy() }, false},
 		"one that has not":                                     {func(m *machine, j *Journal) { m.stampAsACopy(); j.Voted = time.Time{} }, true},
+		"such a backup at its second start": {func(m *machine, j *Journal) {
+			m.stampAsACopy()
+			m.must(writeTrail(m.trail, step{1, Reach{9, 9}}, false))
+			start(m, *j)
+			j.Labelled = true
+		}, false},
 		"a new folder that has caught up in a stall": {func(m *machine, j *Journal) {
 			start(m, Journal{})
 			j.Labelled, j.Sealed = true, past

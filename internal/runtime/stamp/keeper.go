@@ -25,6 +25,7 @@ type Keeper struct {
 	last    step // as the start found the trail
 	run     uint64
 	cleared bool // by Doubt
+	outdone bool // a program that makes no stamps has voted since the one that was found
 	stamped bool
 	latest  atomic.Pointer[step]
 	moved   chan struct{}
@@ -67,7 +68,10 @@ func (k *Keeper) copied(j Journal) (string, error) {
 			return "", err
 		case s.validator != k.validator:
 			return fmt.Sprintf("validator %d has voted with it", s.validator), nil
-		case !actual.is(s.identity) && !j.outlives(actual):
+		case actual.is(s.identity):
+		case j.outlives(actual):
+			k.outdone = true
+		default:
 			return "it is a copy", nil
 		}
 	}
@@ -81,6 +85,7 @@ func (k *Keeper) behind(j Journal) (string, error) {
 	end, used := j.End, j.Sealed.Add(-j.Skew)
 	if k.stampedRun() < k.last.run || !j.Labelled && k.last.run > 0 { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
 		if trail, err := os.Stat(k.trail); err != nil || used.After(trail.ModTime()) {
+			k.outdone = true
 			return "", err
 		}
 	}
@@ -90,9 +95,9 @@ func (k *Keeper) behind(j Journal) (string, error) {
 	return "", nil
 }
 
-// Loaded gives a folder its first stamp, if Doubt has cleared it. The blocks that it takes before its first vote may be older than its files.
+// Loaded stamps a folder that Doubt has cleared although no stamp vouched for it. The blocks that it takes before its first vote may be older than its files.
 func (k *Keeper) Loaded() error {
-	if !k.cleared || len(k.found) > 0 {
+	if !k.cleared || len(k.found) > 0 && !k.outdone {
 		return nil
 	}
 	return put(k.folder, k.validator, 0)
