@@ -31,7 +31,9 @@ var (
 	// fixedLength is a UUID or an IBAN, of which a part is never valid.
 	fixedLength = regexp.MustCompile(uuid.String() + `|^XT`)
 	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
-	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d{1,3},\d{3}\.\d\d\pZ.*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
+	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
+	// surelyOne begins so much like an amount that nothing after it matters.
+	surelyOne = regexp.MustCompile(`^(\d{1,3},\d{3}\.\d\d[\pZ\p{Sc}]|\d+,000(\pZ|$)|(\d{1,3},\d{3}|\d+,\d\d)\pZ*` + currency + `)`)
 	// oddNumber, such as 250000,101, is far more often two cells.
 	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
 	// textWithNumber ends in one that has a comma.
@@ -68,7 +70,7 @@ func (t *Table) checkDoubts(cells []string) error {
 	t.ragged = t.ragged || len(cells) != t.usual || !blank(t.heading[len(cells):])
 	for _, column := range t.columns[:t.required] {
 		switch both := t.joined(cells, column); {
-		case oneNumber.MatchString(both):
+		case oneNumber.MatchString(both) || surelyOne.MatchString(both):
 			return t.errSplit(both)
 		case t.split == nil && oddNumber.MatchString(both):
 			t.split = t.errSplit(both)
