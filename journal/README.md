@@ -541,3 +541,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [543: a lock above an abandoned block stopped the log](bug-543-a-lock-above-an-abandoned-block.md)
 - [544: a backup that had rejoined under e0575b3 was doubted at the next upgrade](bug-544-a-restore-under-the-old-program.md)
 - [580: a kill at the end of a rotation left the replaced key on disk](bug-580-a-kill-left-the-replaced-key.md)
+- [545: a lost rotation hides a second log from its gateway](bug-545-a-lost-rotation-hides-a-second-log.md)
+- [562: a joiner is seated while it must still abstain (open)](bug-562-a-joiner-is-seated-while-it-abstains.md)
