@@ -29,3 +29,5 @@ Beyond 32 MiB it reads those blocks again, as for [bug 111](bug-111-true-return-
 `TestAKeptSealIsOnTheDisk` and `TestALaggingFeedWaitsForTheHeaderThatTheIndexHas` were seen to fail without their parts.
 
 **Cost.** A block's answers wait for one small synced write.
+
+`TestASecondLogIsNoticedThoughItsOldBlocksArePruned` is expected to fail. It shows the pruned header.

@@ -27,3 +27,5 @@ Both were worked through, and neither was built:
 Every writer that ships is the Go client, which refuses any change of validators without `AcceptAmendmentRisks`. So what remains takes a threshold of approvals, and then an override or a writer of one's own.
 
 A second model that checked this combined the two: the log could demand the signed word unless the approved bytes have the flag. An override would then take the approvers, and not one submitter. That is untried.
+
+`TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory` is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.

@@ -15,3 +15,5 @@ The other two have no fix that keeps the answers true.
 
 - **A gateway that is restarted in a stall gives 503 for a finished period.** Its folder may be of another log. If it hears no quorum, a stalled fleet and one that was restored and is cut off look the same to it, and only in the first is the folder true.
 - **The return of an old payment has no bound in time.** Its verdict depends on every block since the payment, and nothing sealed sums those up. A gateway must either keep a record for each old payment, which a horizon forbids, or read them all.
+
+`TestAConsumerGoesOnAfterSkippedBlocksWithoutEvents` is expected to fail. It shows the 410 after a skipped block.

@@ -13,3 +13,5 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 **Cost.** None.
 
 **What remains.** A switch *from* protocol 3 or 4 is logged under their rules, which cannot change. Suspend first.
+
+`TestASuspensionNeedNotWaitForASwitchFromProtocol4` is expected to fail. It shows that for protocol 4.

@@ -19,3 +19,5 @@ Reading the whole folder again at the first start was not chosen, since that los
 The test is `TestTheEndOfAHoldIsFoundInTheLog`. The search takes as long as reading the log back to the hold.
 
 A recall that such a folder has forgotten is searched for in the same way: `TestANoticeIsFoundInTheLog`. `PDNG` with advice remains only if no validator has those blocks, and then nothing that this gateway can ask knows the answer.
+
+`TestTheEndOfAHoldIsFoundThoughItsBlocksArePruned` is expected to fail. It shows the search failing, and not the message's status.

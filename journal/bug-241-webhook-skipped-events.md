@@ -19,3 +19,7 @@ One case has no fix: the log passed a wrong `after`, events were sent, and `afte
 **Tests.** `TestACursorPassesOnlyWhatItsOwnReceiverHasOrWasSpared`, `TestACursorInACopiedFolderHoldsOnlyForTheVerySameReceiver`, `TestACursorInASnapshotHoldsOnlyForTheVerySameReceiver` and `TestACursorWithoutNotesPassesNothingThatWasNeverSent`. Each was seen to fail with its part of the fix taken out.
 
 **Cost.** Changing the URL and every secret at once repeats the events. So does changing either while moving the folder, or renaming its machine. A file that has `after = 0` after a higher one now gets the events that were passed over.
+
+`TestAnAfterThatWasCorrectedBeforeAnUpgradeSkipsNothing` is expected to fail. It shows the corrected `after`.
+
+`TestACursorOnAnExactCloneHoldsOnlyForTheVerySameReceiver` is expected to fail. It shows the clone.

@@ -21,3 +21,5 @@ The tests are `TestAWithdrawnEntryThatWasBundledOrForwardedIsVoided` and `TestAW
 Other tokens' entries wait one seal more, and a forwarder becomes the writer.
 
 A bundle that had left the gateway before the revocation races the swap. No gateway can prevent that: a validator that has it needs nothing more, and it may be sealed already.
+
+`TestAWithdrawnEntryThatValidatorsHoldIsVoided` is expected to fail. It withdraws such an entry in a stall.

@@ -462,3 +462,15 @@ Copies no longer vote by themselves, so `power` and `retired` did not reach thei
 - `retired`, `only-thief` and `audit-fork` start their copies with `--trust-journal`. The last now also requires that they vote.
 
 Each passed once with seed 1, and so did `full-disk`. Nobody else has read these changes, or the stamps of `TestEmptyValidatorFetchesImportedProfiles`.
+
+## A third reading
+
+Another model, which wrote none of these changes, read them. It did not run them.
+
+| Test | Verdict |
+|---|---|
+| `TestAHistoryWithAHorizonAgreesWithAWholeOne` | As strict. It requires 410 at the last cursor that has missed an event |
+| `TestARevokedTokenSubmitsNoMoreReturns` | As strict about the upper bound. It accepts any number up to 256, so it does not guard the fix of bug 304 |
+| The recalls of `TestInstantPayments` | As strict about the outcome. It sends copies until one is taken, and does not bound their number |
+| The soak | Its limits are the same, but it is **less strict** in effect. Idle connections no longer count, and one heap may gain 4 MiB as an expected failure |
+| "Copies and rot" | The joining is as strict: only its preparation changed. The deleted stamp is a case of `TestOldCopiesDoNotStartTheLogAgain`. The tests that give stamps were not read |

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -157,4 +158,23 @@ func TestTheLogRefusesMoreJoinersThanCanStart(t *testing.T) {
 			b.log("a joiner", b.approvedBy(ledger.Amendment{Validators: []ledger.Change{{ID: ledger.ValidatorID(id), Validator: joiner}}}, 0, 1, 2), outcome)
 		}
 	}
+}
+
+// Those that leave may be the last archives, or hold most shards. Nothing in this amendment says otherwise, or accepts the risk.
+func TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory(t *testing.T) {
+	b := bankOf(t, testnet.Shape{Committees: 1, Reserves: 12, Protocol: ledger.Protocol5})
+	b.expect("the removal", b.w.Bundle(b.approvedBy(removal(b.Roster.Fleet[4:]...), 0, 1, 2)), ledger.NotSkipped)
+	left := len(b.Sealed.Pending.Fleet)
+	expected.Require(t, left == 16, "%d of 16 validators are left", left)
+}
+
+// The rules of protocol 4 cannot change, so this lasts as long as a network runs it.
+func TestASuspensionNeedNotWaitForASwitchFromProtocol4(t *testing.T) {
+	b := bankOf(t, testnet.Shape{Protocol: ledger.Protocol4})
+	b.log("the switch", b.approvedBy(ledger.Amendment{Protocol: ledger.Protocol5}, 0, 1, 2), ledger.Posted)
+	bundle := b.w.Bundle(b.approvedBy(ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}}}, 0, 1, 2))
+	result := b.expect("a suspension", bundle, ledger.NotSkipped)
+	var outcome ledger.Outcome
+	result.Each(bundle, func(l *ledger.Logged) { outcome = l.Outcome })
+	expected.Require(t, outcome == ledger.Posted, "it is %v", outcome)
 }

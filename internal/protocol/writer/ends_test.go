@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -41,4 +42,18 @@ func TestANoticeIsFoundInTheLog(t *testing.T) {
 			t.Errorf("the search for %q gives %+v, and the error %v", reference, r.Returns, r.Err)
 		}
 	}
+}
+
+// A gateway whose folder lacks the end of a hold has only this search, and says PDNG if it fails.
+func TestTheEndOfAHoldIsFoundThoughItsBlocksArePruned(t *testing.T) {
+	w, hold := newWorld(t, testnet.Shape{}), testnet.Transfer(1, "0:1", "0:2", 1)
+	hold.HoldUntil = w.now.Add(time.Hour).UnixNano()
+	u := w.start()
+	held := u.commit(hold)[0].Position
+	u.commit(ledger.Entry{Kind: ledger.Accept, Key: ledger.KeyOf(2), Resolves: held})
+	w.tamper = prunedThrough(w.State.Height())
+	w.run(8 * time.Second)
+	u.End(u.request(), held, w.State.Books().Position)
+	r := u.reply(u.requests)
+	expected.Require(t, r.Err == nil && len(r.Returns.Returns) == 1, "the search ends with the error %v", r.Err)
 }

@@ -2,9 +2,11 @@ package writer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -132,5 +134,26 @@ func TestAWriterShowsItsLastSealToAllOnlyInAStall(t *testing.T) {
 	u.Link(w.now, 3, true)
 	if u.step(); shown() != fleet+1 {
 		t.Error("a validator that came back was not shown it")
+	}
+}
+
+// The index is of another log, and older than the horizon.
+func TestASecondLogIsNoticedThoughItsOldBlocksArePruned(t *testing.T) {
+	w, index := newWorld(t, testnet.Shape{}), otherLog(t, 1)
+	w.start().commit(payments(1, 9)...)
+	w.run(5 * time.Minute)
+	w.tamper = prunedThrough(index.Cursor().Height)
+	u := w.start(withIndex(index), withHorizon(MinHorizon))
+	w.until("it stops or follows", func() bool { return u.fatal != nil || u.Progress().State == Standby })
+	expected.Require(t, errors.Is(u.fatal, ErrContradicted), "it is %v, with the error %v", u.Progress().State, u.fatal)
+}
+
+// prunedThrough makes every validator refuse its blocks up to a height.
+func prunedThrough(height uint64) func(ledger.ValidatorID, wire.Message) wire.Message {
+	return func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if a, ok := m.(*wire.Updates); ok && slices.ContainsFunc(a.Updates, func(u *proof.Update) bool { return u.Header.Height <= height }) {
+			return &wire.Refusal{Request: a.Request, Reason: wire.Gone}
+		}
+		return m
 	}
 }

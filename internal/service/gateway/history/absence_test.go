@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -180,4 +181,27 @@ func TestAConsumerThatHasMissedNothingGoesOn(t *testing.T) {
 		must(t, s.Append(next))
 		goesOnFrom(lastUpTo(s.Floor()), "after skipping a payment to "+to)
 	}
+}
+
+// A new generation moves the processor's running hash, but is no event.
+func TestAConsumerGoesOnAfterSkippedBlocksWithoutEvents(t *testing.T) {
+	f := newFixture(100, 1)
+	options := f.options(0)
+	options.Horizon = time.Second
+	s, err := Open(t.TempDir(), options)
+	must(t, err)
+	defer s.Close()
+	last := f.sealer.Seal(f.writers[1].Bundle(testnet.Transfer(1<<40, "1:1", "0:1", 1))).Header.Position
+	for _, block := range f.sealer.Blocks {
+		must(t, s.Append(newsOf(block)))
+	}
+	skipped := newsOf(f.sealer.Seal(f.sealer.Network.Writer(0, 2).Swap))
+	if len(chunksOf(skipped)) != 0 {
+		t.Fatal("the skipped block has an event")
+	}
+	next := newsOf(f.sealer.Seal(f.writers[1].Bundle(testnet.Transfer(1<<41, "1:1", "0:1", 1))))
+	next.Start = &skipped.Cursor
+	must(t, s.Append(next))
+	events, _, err := s.Events(last, 1)
+	expected.Require(t, err == nil && len(events) == 1, "it gets %d events, and the error %v", len(events), err)
 }

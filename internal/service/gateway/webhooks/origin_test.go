@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 )
@@ -99,4 +100,22 @@ type forgetful struct {
 
 func (f forgetful) Read(context.Context, uint64, int) ([]api.Event, uint64, error) {
 	return nil, 0, &history.BeyondHorizon{Floor: f.floor}
+}
+
+// Under e0575b3, after was 5000 by mistake, events up to 6000 were sent, and after became 50.
+func TestAnAfterThatWasCorrectedBeforeAnUpgradeSkipsNothing(t *testing.T) {
+	after := int64(50)
+	s := &sender{Webhook: Webhook{URL: "https://a", After: &after}}
+	s.resume(cursorFile{cursor: cursor{After: 6000, Sending: 6000}})
+	s.applySettings()
+	expected.Require(t, s.at.After == 50, "it begins after %d", s.at.After)
+}
+
+// A clone has the machine's name, the folder's path and inode, and here the secret too.
+func TestACursorOnAnExactCloneHoldsOnlyForTheVerySameReceiver(t *testing.T) {
+	s := &sender{Options: Options{Dir: t.TempDir()}, Webhook: Webhook{URL: "https://a", Secrets: []string{"1"}}, log: slog.New(slog.DiscardHandler)}
+	file := cursorFile{cursor: cursor{After: 20}, origin: s.present()}
+	s.URL = "https://b"
+	s.resume(file)
+	expected.Require(t, s.at.After == 0, "the other receiver begins after %d", s.at.After)
 }
