@@ -416,7 +416,6 @@ These verdicts are a model's, which wrote none of those changes. It wrote the te
 | "Quiet consumers" | Stricter. Both old requirements were the bugs, and the boundary is now checked from both sides | |
 | Not listed: `banks.receive` matches whole values; `TestAFleetOutgrowsNoRosterThatIsStillTrusted`; `TestALeaderThatTakesNoBookingsCannotSlowItsLane` | Stricter. The last must now pass at its old rate | |
 | Not listed: the black-box scenario `fast-clocks` is expected to break three promises | It must break exactly those. A miss of them for another cause would pass | |
-| Not listed: the soak's clients close idle connections after 10 s | **Its workload changed.** It still finds a leak, but no longer counts sockets that clients keep open | |
 
 ## Made as strict again, a second time
 
@@ -449,10 +448,10 @@ These verdicts are a model's, which wrote none of those changes. It wrote the te
 
 ## The soak
 
-- Its load closes a connection after 10 idle seconds. Those that a pause had left counted as the gateway's files and goroutines for two minutes. No limit has changed.
+- Its load was made to close a connection after 10 idle seconds, since those that a pause leaves count as the gateway's files and goroutines for two minutes.
 - The heap of its gateway without a horizon is an expected failure, for a gain of up to 4 MiB (bug 127).
 
-A second reader found the second as strict, since the limit stays and a larger miss fails. The first changes the workload, as said above.
+A second reader found the second as strict, since the limit stays and a larger miss fails. The first changed the workload, and was undone. So a long soak can fail on those counts.
 
 ## Black-box scenarios that copy folders
 
@@ -461,7 +460,7 @@ Copies no longer vote by themselves, so `power` and `retired` did not reach thei
 - `power`, `sick-disks`, `storm` and `coded-power` move their validators to new disks one at a time, where they moved all at once.
 - `retired`, `only-thief` and `audit-fork` start their copies with `--trust-journal`. The last now also requires that they vote.
 
-Each passed once with seed 1, and so did `full-disk`. Nobody else has read these changes, or the stamps of `TestEmptyValidatorFetchesImportedProfiles`.
+Each passed once with seed 1, and so did `full-disk`. A second reader found these changes as strict, and so the stamps of `TestEmptyValidatorFetchesImportedProfiles`: they touch only the setting up.
 
 ## A third reading
 
@@ -472,5 +471,5 @@ Another model, which wrote none of these changes, read them. It did not run them
 | `TestAHistoryWithAHorizonAgreesWithAWholeOne` | As strict. It requires 410 at the last cursor that has missed an event |
 | `TestARevokedTokenSubmitsNoMoreReturns` | As strict about the upper bound. It accepts any number up to 256, so it does not guard the fix of bug 304 |
 | The recalls of `TestInstantPayments` | As strict about the outcome. It sends copies until one is taken, and does not bound their number |
-| The soak | Its limits are the same, but it is **less strict** in effect. Idle connections no longer count, and one heap may gain 4 MiB as an expected failure |
+| The soak | Its limits are the same, but it is **less strict** in effect. One heap may gain 4 MiB as an expected failure |
 | "Copies and rot" | The joining is as strict: only its preparation changed. The deleted stamp is a case of `TestOldCopiesDoNotStartTheLogAgain`. The tests that give stamps were not read |

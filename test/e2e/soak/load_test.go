@@ -51,8 +51,7 @@ type payer struct {
 
 func newLoad(ctx context.Context, n *e2e.Network, j *judge) *load {
 	l := &load{ctx: ctx, judge: j, roster: ledger.NewRoster(n.Genesis)}
-	// The connections that a stall leaves idle would otherwise count as the gateway's growth for two minutes.
-	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, IdleConnTimeout: 10 * time.Second}}
+	web := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32}}
 	for _, g := range gateways(n) {
 		l.payers = append(l.payers, &payer{load: l, id: g.Processor, gateway: api.Caller{URL: g.URL, Token: g.Token, HTTP: web}})
 	}
