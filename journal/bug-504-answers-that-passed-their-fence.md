@@ -15,3 +15,6 @@ Naming the answer's key in the claim's condition was not chosen, since a faulty 
 **Tests.** `TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain` and `TestAKeyThatAPendingAnswerNeedsToBeFreeIsNotSentBeforeThatIsLogged`. `TestAnAnswerWithAnIdentifierHasOneFenceUnderAnyGroup` has the second way.
 
 **Cost.** Any faulty answer logs a claim, once, and is `PDNG` in a stall.
+
+**A regression.** A model that tested this fix found answers to different payments behind one fence, since `NOTPROVIDED` counted as an identifier. Only a UETR or a `TxId` does now.
+Answers to two payers' payments still share a fence if they have only the same `TxId`. `TestAnswersToOtherPaymentsHaveOtherFences` requires the first, and expects the second to fail.

@@ -32,7 +32,7 @@ func needsFence(t *iso20022.Transaction) bool {
 // fenceName is the same for all copies of a transaction, as it was read.
 func fenceName(t *iso20022.Transaction) canon.Hash {
 	var payment uint64 // an answer has no key, and may leave it to its group to name the payment
-	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && t.IDs == (iso20022.IDs{}) && len(o.Positions) > 0 {
+	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && t.UETR+t.Transaction == "" && len(o.Positions) > 0 {
 		payment = o.Positions[len(o.Positions)-1]
 	}
 	return canon.Sum("message-fence", t.Entry.Key[:], t.Details.Trimmed[:], binary.BigEndian.AppendUint64(nil, payment))
