@@ -14,3 +14,5 @@ Its gateway connects only to its own validators, so it never sees such a log, ev
 **Test.** `TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete`. In the finder's script, the real c7b185c now refuses the folder. Without the memo it still goes back, after a pacs.008 too.
 
 **Cost.** A network cannot go back to c7b185c once any processor has sent an encrypted memo in JSON. A validator that has only ever run e0575b3 has no such mark.
+
+**What remains.** The black-box scenario `upgrade`, with seed 93001, saw c7b185c's gateway give 400 for the retry of a committed transfer, since it knows no `raw_memo`. No fix has been tried.

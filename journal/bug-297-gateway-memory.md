@@ -15,7 +15,7 @@ A token's large bodies wait their turn beyond 48 MiB. Holds are kept in sorted p
 
 The same sixteen clients now bring it to about 400 MB, and to 586 with the first rule alone. An open hold takes about 45 bytes, and the four million now bring it to 365 MB.
 
-**Several tokens, or bodies that stated no length,** could still take more. Such a body now counts as it arrives, and all tokens together have 80 MiB.
+**Several tokens, or bodies that stated no length,** could still take more. Such a body now counts as it arrives, and all tokens together have 96 MiB. With 80, a model that tested it saw a lone token get 429 before its own room was full.
 `TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` fails without either. Beyond that sum, a large body gets 429.
 Counting it as the largest until it ended was tried first, and let four slow uploads of 0.4 MB keep out a fifth: `TestABodyWithoutALengthCountsOnlyAsItArrives`.
 

@@ -18,3 +18,4 @@ Naming the answer's key in the claim's condition was not chosen, since a faulty 
 
 **A regression.** A model that tested this fix found answers to different payments behind one fence, since `NOTPROVIDED` counted as an identifier. Only a UETR or a `TxId` does now.
 Answers to two payers' payments still share a fence if they have only the same `TxId`. `TestAnswersToOtherPaymentsHaveOtherFences` requires the first, and expects the second to fail.
+An answer with neither has another fence under a wrong `OrgnlMsgId`, so its first sound copy settles.

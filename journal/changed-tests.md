@@ -473,3 +473,7 @@ Another model, which wrote none of these changes, read them. It did not run them
 | The recalls of `TestInstantPayments` | As strict about the outcome. It sends copies until one is taken, and does not bound their number |
 | The soak | Its limits are the same, but it is **less strict** in effect. One heap may gain 4 MiB as an expected failure |
 | "Copies and rot" | The joining is as strict: only its preparation changed. The deleted stamp is a case of `TestOldCopiesDoNotStartTheLogAgain`. The tests that give stamps were not read |
+
+## The pool of large bodies
+
+`TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` requires the exact counts of a pool of 96 MiB, where it had those of 80. Nobody else has read that change.

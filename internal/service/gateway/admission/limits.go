@@ -55,7 +55,7 @@ func defaultLimits(connections int) Limits {
 		Reads:        {All: 4096}, // as many as the client takes
 		Streams:      {All: 512},
 		Uploads:      {Each: 128},
-		BodyBytes:    {Each: 3 * api.MaxBody, All: 5 * api.MaxBody},
+		BodyBytes:    {Each: 3 * api.MaxBody, All: 6 * api.MaxBody},
 		MessageBytes: {Each: 64 << 20},
 		QueuedBytes:  {Each: 64 << 20},
 		DrainedBytes: {Each: 2 << 20},

@@ -62,10 +62,20 @@ func TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens(t *testing.T) {
 		for i := range got {
 			got[i] = taken(len(body))
 		}
-		if got != [...]int{5, 2, 1, 1, 0} || taken(smallBody) != 16 {
+		if got != [...]int{6, 3, 1, 1, 0} || taken(smallBody) != 16 {
 			t.Errorf("the tokens have %v large bodies at once, or small ones wait behind them", got)
 		}
 	})
+}
+
+func TestALoneTokenHasAllItsRoomForBodies(t *testing.T) {
+	limits := defaultLimits(100)
+	who := NewPool(limits).NewShare("payer")
+	for held := int64(0); held < limits[BodyBytes].Each; held += 1 << 20 {
+		if p := who.Await(t.Context(), BodyBytes, 1<<20); p != nil {
+			t.Fatalf("with %d MiB, it gets %v", held>>20, p)
+		}
+	}
 }
 
 func TestABodyWithoutALengthCountsOnlyAsItArrives(t *testing.T) {
