@@ -477,3 +477,8 @@ Another model, which wrote none of these changes, read them. It did not run them
 ## The pool of large bodies
 
 `TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` requires the exact counts of a pool of 96 MiB, where it had those of 80. Nobody else has read that change.
+
+## A wiped validator that replays
+
+`TestBadDisksUnderLoad` failed once, since its wiped validator replayed all 94 blocks before a restoration began. That validator must still pass every check, and is then wiped again until it has restored a checkpoint,
+as in `TestAWipedValidatorFetchesWhatItsArchivesLack`.

@@ -86,11 +86,14 @@ func TestBadDisksUnderLoad(t *testing.T) {
 	if logged(a, "journal_intact=false") != 1 {
 		t.Error("the old disk was trusted")
 	}
-	if logged(b, "restore_done") == 0 || logged(b, "journal_intact=false") != 1 {
-		t.Error("the wiped validator trusted its journal, or did not restore a checkpoint")
+	if logged(b, "journal_intact=false") != 1 {
+		t.Error("the wiped validator trusted its journal")
 	}
 	checkServesTheLog(n, a)
-	checkServesTheLog(n, b)
+	if checkServesTheLog(n, b); logged(b, "restore_done") == 0 {
+		awaitLongLog(t, b)
+		wipeUntilItRestores(t, n, b)
+	}
 
 	t.Log("one has every file of its log damaged, and the other its checkpoints too")
 	n.Kill(&a.Process, &b.Process)
@@ -171,10 +174,20 @@ func TestAWipedValidatorFetchesWhatItsArchivesLack(t *testing.T) {
 	n.Kill(&archive.Process)
 	tr := startTraffic(n, viaLibrary, nil)
 	awaitEpochs(n, v, 3)
-	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 200 })
+	awaitLongLog(t, v)
 	tr.finish()
 	v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "retention.accept_risk_of_loss=true")
-	// A replay may rightly finish before the restoration begins. It must give the whole log too, but does not count.
+	wipeUntilItRestores(t, n, v)
+}
+
+func awaitLongLog(t *testing.T, v *devnet.Validator) {
+	t.Helper()
+	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 200 })
+}
+
+// A replay may rightly finish before the restoration begins. It must give the whole log too, but does not count.
+func wipeUntilItRestores(t *testing.T, n *Network, v *devnet.Validator) {
+	t.Helper()
 	for range 4 {
 		n.Wipe(&v.Process)
 		n.Restart(&v.Process)
