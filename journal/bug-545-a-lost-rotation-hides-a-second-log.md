@@ -1,26 +1,27 @@
-# 545: a lost rotation hides a second log from its gateway
+# 545: a lost rotation hid a second log from its gateway
 
 Date: 2027-01-09. Commit: 7265211. Status: current.
 
 **How it showed.** A model that tested operators' tools rotated a processor's key, and then restored the fleet from older backups. That gateway reported no second log.
 It answered 503 `wrong_key`, and said that its key had been rotated away or was not on the roster yet. Neither was true, and no guide had the case. e0575b3 does the same.
 
-**Cause.** The new log wants the former key, which the rotation has deleted. Validators refuse the present key in the handshake, so the gateway gets no header to compare.
-A gateway that has run since the rotation still dials with both keys, and does stop with the proof (2 runs of 2). Its next start has only the new key, and stays up.
+**Cause.** The new log wants the former key, which the rotation has deleted. Validators refuse the present key in the handshake, so the gateway got no header to compare, and could show none.
 
-**Fixed.** The refusal names this cause too, says that payments may be missing, and says how to compare the logs. [The guide](../docs/recovery.md#a-lost-rotation) has two remedies: the former key from a backup, or an amendment.
-With either, the gateway stops with the proof on its old folder. On an empty one it then pays the lost transfer, and rotates again.
-The guides also say to keep the old key until the validators' backups are newer than the rotation.
+**Fix.** A refused client now does what a refused validator did ([271](bug-271-last-seal-is-shut-out.md)): it dials again, with its last seal in its certificate (`mesh/introduction.go`).
+A validator that may be behind takes that as any client's seal. If the seal verifies and its own log contradicts it, it answers with one seal, and closes. The client judges that as it does any other, and stops with the proof.
+The second dial uses a key that is nobody's, so it is never let in, and needs no HSM. Validators of e0575b3 refuse it as any stranger.
 
-**Still open.** Until its operator does that, a restarted gateway does not exit, and cannot show its last seal to machines that were set back. Validators take nothing from it meanwhile.
+The refusal's message names this cause too, and [the guide](../docs/recovery.md#a-lost-rotation) says how to get a key that the new log takes.
 
-| Option | Result |
+| Other option | Result |
 |---|---|
 | Keep each replaced key beside the key file, and dial with it when the present one is refused | Built, on the branch `tried-545-keep-the-former-key`. The gateway stops with the proof. But a replaced key reads old memos, and [must leave the disk](bug-580-a-kill-left-the-replaced-key.md): six tests of rotation fail. It also cannot help a gateway that was given only the new file, or a key that an amendment replaced |
 | Stop when validators refuse a key that the stored log names | Not built. That is only their word, and a standby that was cut off by a later rotation sees the same |
-| A refused client puts its last seal in its certificate, as a refused validator does, and gets the header of that height if the seal verifies | Not built, and the next to try, since it needs no old key. It changes the handshake, and what a key outside the roster may learn |
+| Answer any true seal with the header of its height, or the head | Not built. Whoever held one receipt could then watch the log's positions |
 
-**Tests.** `TestOnRealValidators` checks the message, and failed without the fix. `test/known/scripts/operator/rotated-gateway-misses-a-second-log.py` shows what is open, and is expected to fail.
-With `--former` or `--amend` it follows the guide, and passes.
+**Still open.** The client can verify only a seal of a roster that it knows. So it misses a new log that had an amendment of its own before the height that is compared. As in 102, a pruned block may also leave nothing to compare.
 
-**Cost.** None.
+**Tests.** `TestARefusedClientLearnsOfASecondLogAndNothingElse`, `TestARefusedClientsSealReachesAValidatorThatMayBeBehind` and, with real programs, `TestAGatewayWhoseRotationWasLostFindsTheSecondLog`. The finder's script passes.
+
+**Cost.** A client that has a seal makes two handshakes for each refusal. Strangers can have a validator verify a seal and read two blocks, within a tenth of one thread for all of them.
+The holder of any receipt can now show its seal to a validator that is not current, as only members could.

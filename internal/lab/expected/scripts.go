@@ -34,5 +34,4 @@ var Scripts = []Script{
 	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
 	{Bug: 416, Path: "iso/two-delayed-copies-pass-a-fence.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
-	{Bug: 545, Path: "operator/rotated-gateway-misses-a-second-log.py"},
 }

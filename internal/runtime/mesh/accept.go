@@ -65,12 +65,15 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		}
 		return nil, errAbandoned // as are most of those that a thawed validator finds
 	}
-	var certificates [][]byte
+	var introduction *wire.Status
 	config.VerifyPeerCertificate = func(offered [][]byte, _ [][]*x509.Certificate) error {
-		certificates = offered
+		introduction = introductionIn(offered[0])
 		return nil
 	}
 	c, err := handshake(s, config, false, func(key keys.Public) error {
+		if introduction != nil {
+			return nil
+		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		var known bool
@@ -79,11 +82,12 @@ func (m *Mesh) admit(tcp *net.TCPConn) error {
 		}
 		return m.checkShunned(key)
 	})
-	if errors.Is(err, errStranger) {
-		m.hearIntroduction(certificates[0])
-	}
 	if err != nil {
 		return err
+	}
+	if introduction != nil {
+		m.hearIntroduction(c, introduction)
+		return errStranger
 	}
 	m.lobby.recognize(c.key, hostOf(tcp))
 	if err := c.sendWelcome(welcome{peer, m.speaks, m.ownRoster().Protocol, ledger.LatestProtocol}); err != nil {

@@ -1,17 +1,21 @@
 package mesh
 
 import (
-	"crypto"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"io"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Peers that were restored from old backups may not know the key of the one validator that has the newest blocks. So a validator that is
-// refused dials once more, with its last seal in its certificate. It is refused again, but the peer can then verify who it is, and dial it.
+// Validators that were restored from old backups may not know the key of a validator or client that has newer blocks. So whoever is
+// refused dials once more, under a key that is nobody's, with its last seal in its certificate. The validator can then wait for those
+// blocks, or dial a validator that has them. In place of a welcome it sends a seal of its own, if its log contradicts that one.
 
 // introductionBytes leaves room for the rest of a handshake.
 const introductionBytes = handshakeBytes * 3 / 4
@@ -23,31 +27,50 @@ func (h *hub) introduce(to wire.Peer) {
 	if h.head == nil {
 		return
 	}
-	head := h.head()
-	for head != nil && len(head.Amendments) > 0 && len(canon.Encode(head)) > introductionBytes {
-		head.Amendments = head.Amendments[1:]
-	}
-	if head == nil || len(head.Amendments) == 0 {
+	last := h.head()
+	if last == nil {
 		return
 	}
+	head := *last
+	for len(head.Amendments) > 0 && len(canon.Encode(&head)) > introductionBytes {
+		head.Amendments = head.Amendments[1:]
+	}
 	identity := h.tls.Clone()
-	identity.Certificates = envelop(identity.Certificates[0].PrivateKey.(crypto.Signer), pkix.Extension{Id: introductionID, Value: canon.Encode(head)})
-	if c, err := h.dialAs(to, identity); err == nil { // the peer has caught up meanwhile
-		c.close()
+	identity.Certificates = envelop(tlsSigner{keys.Generate()}, pkix.Extension{Id: introductionID, Value: canon.Encode(&head)})
+	var rival proof.Sealed
+	c, err := h.dialAs(to, identity, func(c *conn) error {
+		answer, _ := io.ReadAll(io.LimitReader(c.tls, introductionBytes)) // one that was cut short does not decode
+		return canon.Decode(answer, &rival)
+	})
+	if err != nil {
+		return
+	}
+	if c.close(); h.contradicted != nil {
+		h.contradicted(&rival)
 	}
 }
 
-func (m *Mesh) hearIntroduction(certificate []byte) {
+// introductionIn returns nil if the certificate has none.
+func introductionIn(certificate []byte) *wire.Status {
 	parsed, err := x509.ParseCertificate(certificate)
-	if err != nil || m.introduced == nil || !m.hearing.TryLock() {
+	if err != nil {
+		return nil
+	}
+	for _, extension := range parsed.Extensions {
+		if head := new(wire.Status); extension.Id.Equal(introductionID) && canon.Decode(extension.Value, head) == nil && head.Head != nil {
+			return head
+		}
+	}
+	return nil
+}
+
+// hearIntroduction gives all strangers together a tenth of one thread. One that is not heard dials again.
+func (m *Mesh) hearIntroduction(c *conn, head *wire.Status) {
+	if m.introduced == nil || !m.hearing.TryLock() {
 		return
 	}
-	defer m.hearing.Unlock()
-	for _, extension := range parsed.Extensions {
-		head := new(wire.Status)
-		if extension.Id.Equal(introductionID) && canon.Decode(extension.Value, head) == nil &&
-			head.Head != nil && m.ownRoster().Former(head.Head.Header.Roster) == nil {
-			m.introduced(head)
-		}
+	defer func(began time.Time) { time.AfterFunc(min(9*time.Since(began), time.Second), m.hearing.Unlock) }(time.Now())
+	if rival := m.introduced(head); rival != nil {
+		_, _ = c.tls.Write(canon.Encode(rival))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Validator 0 is restored from before the amendment, and no client runs.
@@ -32,7 +33,8 @@ func TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal(t *testing.T) {
 			}
 			introductions := make(chan *wire.Status, 1024)
 			restored, heard := start(Options{
-				Key: f.Identities[0], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[0], Introduced: func(m *wire.Status) { introductions <- m },
+				Key: f.Identities[0], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[0],
+				Introduced: func(m *wire.Status) *proof.Sealed { introductions <- m; return nil },
 			})
 			survivor, asked := start(Options{Self: id, Key: key, Books: sealer.State.Books(), Listener: listener, Head: func() *wire.Status {
 				return &wire.Status{Head: sealer.State.Head(), Amendments: sealer.State.Roster().Amendments}

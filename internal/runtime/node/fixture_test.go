@@ -119,17 +119,19 @@ func freeAddresses(t *testing.T) (addresses [2]string) {
 func start(t *testing.T, options Options) *fixture { return startWith(t, options, 0) }
 
 func startWith(t *testing.T, options Options, historyMiB int, archives ...ledger.ValidatorID) *fixture {
-	return startEdited(t, options, historyMiB, archives, func(*ledger.Genesis) {})
+	return startEdited(t, options, historyMiB, archives, testnet.Shape{})
 }
 
-func startEdited(t *testing.T, options Options, historyMiB int, archives []ledger.ValidatorID, edit func(*ledger.Genesis)) *fixture {
+func startEdited(t *testing.T, options Options, historyMiB int, archives []ledger.ValidatorID, shape testnet.Shape) *fixture {
 	key, addresses := config.NewKey(config.Validator), freeAddresses(t)
 	f := &fixture{
 		t: t, stopped: make(chan error, 1),
 		puppet: &puppet{effects: make(chan catchup.Effects), received: make(chan delivery, 64)},
-		Network: testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
+		Network: testnet.New(testnet.Shape{BLS: shape.BLS, Edit: func(g *ledger.Genesis) {
 			g.Validators[0].Identity, g.Validators[0].Address = key.Public(), addresses[0]
-			edit(g)
+			if shape.Edit != nil {
+				shape.Edit(g)
+			}
 		}}),
 	}
 	f.sealer = f.Sealer()

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -30,12 +31,12 @@ func deafAuditors(t *testing.T, known bool) (f *fixture, stuck *atomic.Int32) {
 		return m
 	}
 	auditors := make([]*keys.Private, 10)
-	f = startEdited(t, Options{Answer: holdUp}, 0, nil, func(g *ledger.Genesis) {
+	f = startEdited(t, Options{Answer: holdUp}, 0, nil, testnet.Shape{Edit: func(g *ledger.Genesis) {
 		for i := range auditors {
 			auditors[i] = keys.Generate()
 			g.Auditors = append(g.Auditors, ledger.Party{Name: fmt.Sprint("deaf", i), Key: auditors[i].Public()})
 		}
-	})
+	}})
 	f.current.Store(true)
 	f.pay(2, 1)
 	var deaf []*peer

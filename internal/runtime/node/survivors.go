@@ -6,15 +6,36 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // stranger stands for all diallers whose keys are unknown. Their seals count as a client's, and they share one client's allowance.
 var stranger = wire.Peer{Role: wire.Auditor, ID: math.MaxUint16}
 
-func (n *node) introduced(m *wire.Status) {
+func (n *node) introduced(m *wire.Status) *proof.Sealed {
 	if !n.feed.latest().current {
 		n.inbox.put(input{from: stranger, message: m, size: len(wire.Append(nil, m))})
 	}
+	return n.rivalOf(m)
+}
+
+// rivalOf returns a seal of this log that contradicts a stranger's, or nil. So only the holder of a true seal of another log learns anything.
+func (n *node) rivalOf(m *wire.Status) *proof.Sealed {
+	h := n.feed.latest()
+	roster := h.books.Roster
+	if m.Head.StandsUnder(roster) {
+		roster = chain.RosterOf(roster, &m.Head.Header)
+	}
+	if chain.SealerFrom(keys.BLS, roster, m.Head, m.Amendments) == nil {
+		return nil
+	}
+	shown := chain.PlaceOf(&m.Head.Header)
+	for _, height := range []uint64{min(shown.Height, h.height), h.height} { // the first may have been pruned
+		if b, err := (overlay{n.store, h}).Block(height); err == nil && shown.Excludes(&b.Header) {
+			return &b.Sealed
+		}
+	}
+	return nil
 }
 
 // introduction is what this validator shows to peers that do not know its key.

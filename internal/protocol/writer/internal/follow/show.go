@@ -27,7 +27,7 @@ type showing struct {
 func (w *Witness) OnLink(id ledger.ValidatorID, up bool) {
 	delete(w.shown, id)
 	if up && w.shows() {
-		w.show(id, w.testimony())
+		w.show(id, w.Testimony())
 	}
 }
 
@@ -37,7 +37,7 @@ func (w *Witness) Step() {
 		return
 	}
 	w.shownAt = w.env.Now
-	peers, m := w.fetcher.peers, w.testimony()
+	peers, m := w.fetcher.peers, w.Testimony()
 	for _, id := range peers.Roster().Fleet {
 		if !w.shown[id] || peers.Down(id) {
 			w.show(id, m)
@@ -54,6 +54,10 @@ func (w *Witness) show(id ledger.ValidatorID, m *wire.Status) {
 	w.env.Send(id, m)
 }
 
-func (w *Witness) testimony() *wire.Status {
+// Testimony returns the last seal as it is shown, or nil if there is none.
+func (w *Witness) Testimony() *wire.Status {
+	if w.seal == nil {
+		return nil
+	}
 	return &wire.Status{Head: w.seal, Amendments: wire.Latest(w.head.newest.Amendments)}
 }
