@@ -26,6 +26,16 @@ Both were worked through, and neither was built:
 
 Every writer that ships is the Go client, which refuses any change of validators without `AcceptAmendmentRisks`. So what remains takes a threshold of approvals, and then an override or a writer of one's own.
 
-A second model that checked this combined the two: the log could demand the signed word unless the approved bytes have the flag. An override would then take the approvers, and not one submitter. That is untried.
+A second model that checked this combined the two: the log could demand the signed word unless the approved bytes have the flag. An override would then take the approvers, and not one submitter.
+The log's side of that was built, on the branch `tried-105-signed-word`: a removal needs the signatures of more staying validators than may be faulty. The validators' side was not built. It was not kept:
+
+| Finding | |
+|---|---|
+| It does refuse the removal of 12 of 16 on approvals alone, and takes it with two signatures | |
+| It equally refuses every harmless removal that is submitted as e0575b3's documents say, with `accept_risks` or `AcceptAmendmentRisks` | Those programs would break |
+| In a fleet of 960 the signatures add 21 KB to each removal | Every receipt carries every amendment. Keeping them outside its hash needs a second encoding of the entry |
+| The log counts signatures, and still cannot tell whether shares or archives were meant, or up to which height | It would repeat the check of `amend submit`, more coarsely, on the same validators' word |
+
+No default path gains from it, since every one refuses already.
 
 `TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory` is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.
