@@ -15,4 +15,4 @@ Letting the trip excuse a slow leader of the seal let that leader excuse itself,
 
 **Tests.** In simulated time, `TestACommitteeThatNeedsADistantMemberGoesOn` had waits of 9 to 12 s without the fix, and `TestADistantCommitteeKeepsItsLeader` up to 20 s. Both scripts hold.
 
-**Cost.** Liars that have a committee fenced three times or more lengthen everyone's fence, from 180 ms to between 400 and 600, for up to four minutes. A dead committee's slots are then waited for too.
+**Cost.** Liars that have a committee fenced three times or more lengthen everyone's fence, from 180 ms to between 400 and 600, for up to four minutes, or [until it orders a slot quickly](bug-600-a-past-outage-kept-deadlines-long.md). A dead committee's slots are then waited for too.

@@ -131,3 +131,28 @@ func TestADeadCommitteeIsNotWaitedForAsLongAsAnotherOnceNeeded(t *testing.T) {
 		}
 	}
 }
+
+// gapAfterKilling returns how long the log then stands still, under a steady load.
+func (c *cluster) gapAfterKilling(id ledger.ValidatorID) (longest time.Duration) {
+	last, before := c.now, len(c.sealedAt)
+	c.nodes[id].dead = true
+	c.payInEveryRound(1500 * time.Millisecond)
+	for _, at := range c.sealedAt[before:] {
+		last, longest = at, max(longest, at.Sub(last))
+	}
+	return max(longest, c.now.Sub(last))
+}
+
+// Members that start a little after the others are such an outage.
+func TestACommitteesPastOutageDoesNotDelayAChangeOfLeader(t *testing.T) {
+	for outage := time.Second / 2; outage <= 6*time.Second; outage += time.Second / 2 {
+		c, _, plain := withTwoCommittees(t, uint64(outage))
+		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = true, true
+		c.payInEveryRound(outage)
+		c.nodes[plain[0]].dead, c.nodes[plain[1]].dead = false, false
+		c.payInEveryRound(8 * time.Second)
+		if gap := c.gapAfterKilling(c.log.Epoch().SealLeader); gap > 2*c.timing.Seal {
+			t.Errorf("after an outage of %v, the log stood still for %v", outage, gap)
+		}
+	}
+}

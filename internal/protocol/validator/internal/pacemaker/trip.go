@@ -42,13 +42,20 @@ func (t *trips) sawCommit(took time.Duration) {
 	t.commits[t.next], t.next = took, (t.next+1)%len(t.commits)
 }
 
-// SawClosing takes in a sealed slot, and whether its batch had come. A committee that orders nothing for long holds up the log
-// only briefly in every other window, in case a distant member has come back.
-func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool) {
+// left returns what has not been forgotten of the trip.
+func (n *need) left(now time.Time) time.Duration { return n.trip - now.Sub(n.at)/tripMemory }
+
+// SawClosing takes in a sealed slot, whether its batch had come, and when its draft did, or the zero time. A committee that orders
+// nothing for long holds up the log only briefly in every other window, in case a distant member has come back.
+func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool, draftAt time.Time) {
 	n, grace, params := &p.trips.needs[slot.Committee], p.usual.Grace, p.env.Params
 	if slot.HasBatch() {
 		if n.futile {
 			*n = need{}
+		}
+		// Its quorum has answered once before the draft and once after it. If both were quick, members were absent, and not distant.
+		if took := max(draftAt.Sub(p.Due(slot.Round)), p.env.Now.Sub(draftAt)); !draftAt.IsZero() && took < n.left(p.env.Now) {
+			n.trip, n.at = took, p.env.Now
 		}
 		n.starved, n.since = max(n.starved-1, 0), 0
 		return
@@ -72,7 +79,7 @@ func (p *Pacemaker) trip() time.Duration {
 	trip := slices.Min(t.commits[:])
 	for c := range p.env.Params.Committees {
 		if n := &t.needs[c]; n.trip > 0 && !n.futile {
-			trip = max(trip, n.trip-p.env.Now.Sub(n.at)/tripMemory)
+			trip = max(trip, n.left(p.env.Now))
 		}
 	}
 	return p.bounded(trip)
