@@ -8,7 +8,7 @@ It answered 503 `wrong_key`, and said that its key had been rotated away or was 
 **Cause.** The new log wants the former key, which the rotation has deleted. Validators refuse the present key in the handshake, so the gateway got no header to compare, and could show none.
 
 **Fix.** A refused client now does what a refused validator did ([271](bug-271-last-seal-is-shut-out.md)): it dials again, with its last seal in its certificate (`mesh/introduction.go`).
-A validator that may be behind takes that as any client's seal. If the seal verifies and its own log contradicts it, it answers with one seal, and closes. The client judges that as it does any other, and stops with the proof.
+A validator that may be behind takes that as any client's seal. If the seal verifies and its own log contradicts it, it answers with the earliest seal that does, and closes. A later one could be by a roster that the client never saw. The client judges that as it does any other, and stops with the proof.
 The second dial uses a key that is nobody's, so it is never let in, and needs no HSM. Validators of e0575b3 refuse it as any stranger.
 
 The refusal's message names this cause too, and [the guide](../docs/recovery.md#a-lost-rotation) says how to get a key that the new log takes.
@@ -19,7 +19,7 @@ The refusal's message names this cause too, and [the guide](../docs/recovery.md#
 | Stop when validators refuse a key that the stored log names | Not built. That is only their word, and a standby that was cut off by a later rotation sees the same |
 | Answer any true seal with the header of its height, or the head | Not built. Whoever held one receipt could then watch the log's positions |
 
-**Still open.** The client can verify only a seal of a roster that it knows. So it misses a new log that had an amendment of its own before the height that is compared. As in 102, a pruned block may also leave nothing to compare.
+**Still open.** As in 102, pruning may leave no block that the client can compare and verify.
 
 **Tests.** `TestARefusedClientLearnsOfASecondLogAndNothingElse`, `TestARefusedClientsSealReachesAValidatorThatMayBeBehind` and, with real programs, `TestAGatewayWhoseRotationWasLostFindsTheSecondLog`. The finder's script passes.
 

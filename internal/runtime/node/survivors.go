@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"sort"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -20,7 +21,7 @@ func (n *node) introduced(m *wire.Status) *proof.Sealed {
 }
 
 // rivalOf returns a seal of this log that contradicts a stranger's, or nil. So only the holder of a true seal of another log learns anything.
-func (n *node) rivalOf(m *wire.Status) *proof.Sealed {
+func (n *node) rivalOf(m *wire.Status) (rival *proof.Sealed) {
 	h := n.feed.latest()
 	roster := h.books.Roster
 	if m.Head.StandsUnder(roster) {
@@ -30,12 +31,19 @@ func (n *node) rivalOf(m *wire.Status) *proof.Sealed {
 		return nil
 	}
 	shown := chain.PlaceOf(&m.Head.Header)
-	for _, height := range []uint64{min(shown.Height, h.height), h.height} { // the first may have been pruned
-		if b, err := (overlay{n.store, h}).Block(height); err == nil && shown.Excludes(&b.Header) {
-			return &b.Sealed
+	contradicts := func(height uint64) bool {
+		b, err := overlay{n.store, h}.Block(height)
+		if err != nil || !shown.Excludes(&b.Header) {
+			return false
 		}
+		rival = &b.Sealed
+		return true
 	}
-	return nil
+	if contradicts(min(shown.Height, h.height)) || contradicts(h.height) { // the first may have been pruned
+		// The stranger knows none of this log's own amendments, so it gets the earliest such seal.
+		sort.Search(int(rival.Header.Height-1), func(i int) bool { return contradicts(uint64(i) + 1) })
+	}
+	return rival
 }
 
 // introduction is what this validator shows to peers that do not know its key.

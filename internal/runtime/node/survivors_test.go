@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -59,8 +60,9 @@ func TestARefusedClientLearnsOfASecondLogAndNothingElse(t *testing.T) {
 			if c.answered != (rival != nil) {
 				t.Fatalf("the answer is %+v", rival)
 			}
-			if c.answered && (!chain.PlaceOf(&c.seal.Header).Excludes(&rival.Header) || rival.Verify(f.Scheme, f.Roster) != nil) {
-				t.Errorf("%+v proves nothing", rival.Header)
+			first := slices.IndexFunc(f.sealer.Blocks, func(b *proof.Block) bool { return chain.PlaceOf(&c.seal.Header).Excludes(&b.Header) })
+			if c.answered && (rival.Header.Height != uint64(first+1) || rival.Verify(f.Scheme, f.Roster) != nil) {
+				t.Errorf("%+v is not the first proof, which is at height %d", rival.Header, first+1)
 			}
 		})
 	}
