@@ -57,7 +57,8 @@ func (s *sender) save() {
 	s.saved = time.Now()
 	err := durable.MkdirAll(s.Dir, 0o700)
 	if err == nil {
-		s.origin.Folder = s.present().Folder // which may be new
+		now := s.present() // the folder may be new
+		s.origin.Folder, s.origin.Mount = now.Folder, now.Mount
 		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending), s.origin}, 0o600)
 	}
 	if err != nil {

@@ -23,6 +23,8 @@ type origin struct {
 	// original, and so in another Place: that is a digest of the machine's name and the folder's path.
 	Folder uint64 `json:"folder,omitempty"`
 	Place  string `json:"place,omitempty"`
+	// Mount is a digest of the running kernel and the folder's device, on Linux. It outlasts a container and its name.
+	Mount string `json:"mount,omitempty"`
 	// Unnoted is how far a cursor without notes had come, if it has gone back from there.
 	Unnoted uint64 `json:"unnoted,omitempty"`
 	skip           // the latest
@@ -47,7 +49,11 @@ func (s *sender) present() (o origin) {
 	path, _ := filepath.Abs(s.Dir)
 	o.Place = digest(machine + " " + path)
 	if folder, err := os.Stat(s.Dir); err == nil {
-		o.Folder = folder.Sys().(*syscall.Stat_t).Ino
+		stat := folder.Sys().(*syscall.Stat_t)
+		o.Folder = stat.Ino
+		if boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id"); err == nil {
+			o.Mount = digest(fmt.Sprint(string(boot), stat.Dev, path))
+		}
 	}
 	return o
 }
@@ -60,7 +66,8 @@ func (o origin) sameReceiver(now origin) bool {
 	}
 	address := o.Receiver[0] == now.Receiver[0]
 	secret := slices.ContainsFunc(now.Receiver[1:], func(digest string) bool { return slices.Contains(o.Receiver, digest) })
-	if o.Folder != 0 && o.Folder != now.Folder || o.Place != "" && o.Place != now.Place {
+	stayed := o.Place == "" || o.Place == now.Place || o.Mount != "" && o.Mount == now.Mount
+	if o.Folder != 0 && o.Folder != now.Folder || !stayed {
 		return address && secret && o.Query == now.Query
 	}
 	return address || secret
@@ -103,7 +110,7 @@ func (s *sender) applySettings() {
 		s.at.After = after
 	}
 	now := s.present()
-	s.origin.Receiver, s.origin.Query, s.origin.Folder, s.origin.Place = now.Receiver, now.Query, now.Folder, now.Place
+	s.origin.Receiver, s.origin.Query, s.origin.Folder, s.origin.Place, s.origin.Mount = now.Receiver, now.Query, now.Folder, now.Place, now.Mount
 }
 
 // composeNext lets a cursor that has gone back for want of notes stop at the horizon. Nearly every such cursor was sound.
