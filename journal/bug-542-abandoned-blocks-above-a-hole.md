@@ -12,3 +12,5 @@ That validator followed the new log and said `complete`, but kept and served the
 **Test.** `TestABlockThatContradictsThoseAboveAHoleStopsTheStore` fails without the fix.
 
 **Cost.** One read for each block that is replayed after damage.
+
+A validator that returns by a checkpoint can meet the other log first, and said that retired keys had sealed one. It now names both causes, and says to keep the folder.
