@@ -24,6 +24,10 @@ With short pauses, 0 of 1,250 rejected payments were then paid, and the waiting 
 
 **Cost.** An unchanged transaction under a corrected header gets `PDNG` once more, and a second claim. Each answer looks into the index once more. A gateway of e0575b3 ignores fences.
 
+**Answers without a UETR** share a fence if they have one `TxId`, since a copy under a wrong group must close it. So the answer to another payer's payment opened it, and one delayed copy was enough.
+An opening is now claimed for each payment too, and `NOTPROVIDED` counts as no `TxId`. After such a rejection, each payment with that `TxId` needs its answer twice.
+`TestAnAnswerOpensAFenceOnlyForItsOwnPayment` failed without that. It replaces an expected failure that compared only the fences' names. [650](bug-650-faults-of-a-header-had-no-fence.md) has further faults that lacked a fence.
+
 **Left, with no fix.** Two copies that are both delayed past the rejection, of which the second arrives after the first was answered, are paid. A gateway then gets the same bytes at the same times as from a sender that corrects its header and follows `PDNG`.
 The guide has always promised that this sender is paid, so no rule can stop the one and serve the other. Rejecting for good broke that promise in [412](bug-412-corrected-file-stays-rejected.md). `CreDtTm` does not help, since a corrected message may keep it.
 `test/known/scripts/iso/two-delayed-copies-pass-a-fence.py` shows it.

@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -60,6 +61,39 @@ func TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain(t *testing.
 		want(t, "the balance", read[api.Balance](t, b.payee, "/v1/accounts/1:%d?min_position=%d", i+1, logEnd(c.sender, c.account)).Balance, opening)
 		want(t, "the sound message", b.insist(t, c.sender, c.sound).statuses(), c.taken)
 	}
+}
+
+func TestARejectionIsFencedThoughItNamesTheTransactionsOwnElement(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	for name, c := range map[string]struct{ account, own, from, to, rejection string }{
+		"currency": {"0:1", "", "</DbtrAcct>", "<Ccy>USD</Ccy></DbtrAcct>", "RJCT AM03 RJCT AM03"},
+		"header":   {"0:2", tag("ChrgBr", "SLEV"), "</DbtrAgt>", "</DbtrAgt>" + tag("ChrgBr", "DEBT"), "RJCT FF01 RJCT FF01"},
+		"version":  {"0:3", tag("UltmtCdtr", tag("PstlAdr", tag("CareOf", "Eve"))), "001.001.16", "001.001.09", "RJCT FF01 RJCT FF01"},
+	} {
+		sound := sample(t, "pain.001", "SUPPLIERS", name, "0:85", c.account, "001.001.09", "001.001.16", "</Amt>", "</Amt>"+c.own)
+		want(t, name+": the faulty message", b.send(t, b.payer, strings.Replace(sound, c.from, c.to, 1)).statuses(), c.rejection)
+		want(t, name+": the delayed copy", b.send(t, b.payer, sound).statuses(), "PDNG NARR PDNG NARR")
+		want(t, name+": the sound message", b.insist(t, b.payer, sound).statuses(), "ACSC ACSC")
+	}
+}
+
+func TestAnAnswerOpensAFenceOnlyForItsOwnPayment(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--processors=3", "--accounts=1500")
+	hold := func(payer *api.Caller, from string) uint64 {
+		awaitPath(t, payer, "/readyz")
+		return b.begin(t, payer, strings.Replace(pacs008(credit(1, tag("TxId", "T-1"), "1", "")), ">0:1<", ">"+from+"<", 1))
+	}
+	answer := func(position uint64, more string) string {
+		its := tag("OrgnlMsgId", fmt.Sprint("TIDEWATER-", position)) + tag("OrgnlMsgNmId", "pacs.008.001.08") + more
+		return message("pacs.002.001.10", "FIToFIPmtStsRpt", tag("OrgnlGrpInfAndSts", its)+tag("TxInfAndSts", tag("OrgnlTxId", "T-1")+tag("TxSts", "ACSP")))
+	}
+	first, other := hold(b.payer, "0:1"), hold(callerOf(&b.Gateways[2]), "2:1")
+	want(t, "the faulty answer", b.send(t, b.payee, answer(first, tag("GrpSts", "RJCT"))).statuses(), "RJCT FF01")
+	want(t, "the other payment's", b.insist(t, b.payee, answer(other, "")).statuses(), "ACSC")
+	want(t, "the delayed copy", b.send(t, b.payee, answer(first, "")).statuses(), "PDNG NARR")
+	want(t, "the sound answer", b.insist(t, b.payee, answer(first, "")).statuses(), "ACSC")
 }
 
 func TestAPaidPaymentUnderALaterDateIsToldThatItsIdentifierIsTaken(t *testing.T) {

@@ -16,7 +16,8 @@ import (
 )
 
 func startBanks(t *testing.T, flags ...string) *banks {
-	n := network{e2e.Start(t, append(flags, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--currency=TND:3", "--time-limit=90s")...)}
+	usual := []string{"--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--currency=TND:3", "--time-limit=90s"}
+	n := network{e2e.Start(t, append(usual, flags...)...)}
 	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
 	awaitPath(t, b.payer, "/readyz")
 	awaitPath(t, b.payee, "/readyz")

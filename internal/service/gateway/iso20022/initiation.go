@@ -69,7 +69,16 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 		n := r.alone(sent)
 		r.sources = append(r.sources, source{instruction.element, n.element})
 		r.conform(n, r.transactionType())
+		misfit := *n.fault
+		if misfit != nil {
+			if _, always := r.transactionType().fit(n.element, lastEdition); always == nil {
+				*n.fault = nil // so it is identified, since a copy in a later version is sound
+			}
+		}
 		t := as.initiated(n, instruction)
+		if *n.fault == nil {
+			*n.fault = misfit
+		}
 		if t.Derived {
 			t.Entry.Key = initiatedKey(scope, n, &t.IDs)
 		}

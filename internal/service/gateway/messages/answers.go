@@ -129,16 +129,21 @@ func (x *exchange) commitAnswers(ctx context.Context, deadline time.Time, indexe
 	if err != nil {
 		return nil, err
 	}
+	openings, err := x.openForEach(ctx, n, fences)
+	if err != nil {
+		return nil, err
+	}
 	entries := make([]ledger.Entry, len(indexes))
 	for k, i := range indexes {
 		if f := fences[i]; f.opens || x.transactions[i].Fault != nil {
-			entries[k] = ledger.Entry{Kind: ledger.Claim, Key: f.keys[0], Condition: &ledger.Condition{Era: n.era}}
+			entries[k] = f.claim(n.era)
 		} else {
 			entries[k] = entryOf(i)
 			entries[k].Condition = &ledger.Condition{Free: f.keys, Era: n.era}
 		}
 	}
-	results, err := x.payments.CommitBy(ctx, deadline, entries)
+	results, err := x.payments.CommitBy(ctx, deadline, append(entries, openings...))
+	results = results[:min(len(results), len(indexes))] // an opening that is not logged is claimed by the next copy
 	outcomes := make([]outcome, len(results))
 	for k, r := range results {
 		outcomes[k] = outcome{Result: r, fenced: r.Position != 0 && slices.Contains(fences[indexes[k]].keys, r.Key)}

@@ -3,9 +3,11 @@ package messages
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -20,8 +22,9 @@ import (
 
 // fence is the claim of that series which a transaction makes, or else needs to be free.
 type fence struct {
-	keys  []ledger.Key // with the present one first
-	opens bool
+	keys     []ledger.Key // with the present one first
+	opens    bool
+	closings uint64 // before it
 }
 
 // needsFence reports whether another copy of a faulty transaction may have been found sound.
@@ -32,7 +35,7 @@ func needsFence(t *iso20022.Transaction) bool {
 // fenceName is the same for all copies of a transaction, as it was read.
 func fenceName(t *iso20022.Transaction) canon.Hash {
 	var payment uint64 // an answer has no key, and may leave it to its group to name the payment
-	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && t.UETR+t.Transaction == "" && len(o.Positions) > 0 {
+	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && t.UETR == "" && !t.HasTxID() && len(o.Positions) > 0 {
 		payment = o.Positions[len(o.Positions)-1]
 	}
 	return canon.Sum("message-fence", t.Entry.Key[:], t.Details.Trimmed[:], binary.BigEndian.AppendUint64(nil, payment))
@@ -52,7 +55,7 @@ func (x *exchange) findFences(ctx context.Context, n *naming, indexes []int) (ma
 		next := make(map[int]fence, len(searching))
 		for _, i := range searching {
 			sum := canon.Sum("message-fence-claim", x.fenceNames[i][:], binary.BigEndian.AppendUint64(nil, number))
-			next[i] = fence{n.spellings(iso20022.KeyLike(x.transactions[i].Entry.Key, sum)), number%2 == 1}
+			next[i] = fence{n.spellings(iso20022.KeyLike(x.transactions[i].Entry.Key, sum)), number%2 == 1, (number + 1) / 2}
 			wanted = append(wanted, next[i].keys...)
 		}
 		known, err := x.Client.Known(ctx, wanted...)
@@ -64,11 +67,40 @@ func (x *exchange) findFences(ctx context.Context, n *naming, indexes []int) (ma
 			if !faulty || !next[i].opens { // a rejection repeats the claim that has closed it, which adds nothing to the log
 				fences[i] = next[i]
 			}
-			return !slices.ContainsFunc(next[i].keys, func(key ledger.Key) bool {
-				at := known[key].Position
-				return at != 0 && (at <= x.arrived || faulty)
-			})
+			if faulty {
+				return !next[i].isLoggedBy(math.MaxUint64, known)
+			}
+			return !next[i].isLoggedBy(x.arrived, known)
 		})
 	}
 	return fences, nil
+}
+
+// openForEach is for answers that have a TxId and no UETR. Payers can use the same TxId, so those to different payments may share a
+// fence. Each payment therefore has an opening of its own too. It returns the claims to log beside those of the fences.
+func (x *exchange) openForEach(ctx context.Context, n *naming, fences map[int]fence) (claims []ledger.Entry, _ error) {
+	for i, f := range fences {
+		if t := &x.transactions[i]; t.Fault != nil || t.UETR != "" || !t.HasTxID() || f.closings == 0 {
+			continue
+		}
+		sum := canon.Sum("message-fence-opening", x.fenceNames[i][:],
+			binary.BigEndian.AppendUint64(nil, f.closings), binary.BigEndian.AppendUint64(nil, x.statuses[i].Position))
+		own := fence{keys: n.spellings(iso20022.KeyLike(ledger.Key{}, sum)), opens: true}
+		if f.opens {
+			claims = append(claims, own.claim(n.era))
+		} else if known, err := x.Client.Known(ctx, own.keys...); err != nil {
+			return nil, err
+		} else if !own.isLoggedBy(x.arrived, known) {
+			fences[i] = own
+		}
+	}
+	return claims, nil
+}
+
+func (f fence) isLoggedBy(position uint64, known map[ledger.Key]client.Result) bool {
+	return slices.ContainsFunc(f.keys, func(key ledger.Key) bool { return known[key].Position != 0 && known[key].Position <= position })
+}
+
+func (f fence) claim(era ledger.Era) ledger.Entry {
+	return ledger.Entry{Kind: ledger.Claim, Key: f.keys[0], Condition: &ledger.Condition{Era: era}}
 }
