@@ -476,7 +476,9 @@ Another model, which wrote none of these changes, read them. It did not run them
 
 ## The pool of large bodies
 
-`TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` requires the exact counts of a pool of 96 MiB, where it had those of 80. Nobody else has read that change.
+`TestLargeBodiesAreBoundedWithoutALengthAndAcrossTokens` requires the exact counts of a pool of 96 MiB, where it had those of 80.
+Another model found it as strict. A token may hold as much as remains free, which gives 6, 3, 1, 1 and 0 bodies of 8 MiB. The test fails with a pool of 80 MiB, of 112, and with none.
+The product's bound did grow by 16 MiB: 96 is the least that leaves a lone token its documented 48.
 
 ## A wiped validator that replays
 
