@@ -88,7 +88,7 @@ func (c *Console) findPayments(r *http.Request) (any, error) {
 		asking.Go(func() { answers[i] = c.askIndex(r.Context(), index, &s) })
 	}
 	asking.Wait()
-	found, ends := c.gather(answers, s.after)
+	found, ends := c.gather(answers, &s)
 	if len(found.Processors) == 0 {
 		return nil, errors.New(found.Gaps[0])
 	}
@@ -138,14 +138,22 @@ func (c *Console) askIndex(ctx context.Context, index Index, s *search) (a index
 	return a
 }
 
+// listedAt returns the position by which a gateway pages a payment. That is its end's, if the search finds only that.
+func (s *search) listedAt(p *api.Payment, horizon uint64) uint64 {
+	if p.End != nil && (p.Position <= max(s.after, horizon) || p.Reference != s.text && p.End.Reference == s.text) {
+		return p.End.Position
+	}
+	return p.Position
+}
+
 // gather makes one page of the gateways' positions, and says where each hold has ended.
-func (c *Console) gather(answers []indexAnswer, after uint64) (found *foundPayments, ends map[uint64]uint64) {
+func (c *Console) gather(answers []indexAnswer, s *search) (found *foundPayments, ends map[uint64]uint64) {
 	found, ends = &foundPayments{Payments: []foundPayment{}}, map[uint64]uint64{}
-	through := uint64(math.MaxUint64)
+	listed, through := map[uint64]uint64{}, uint64(math.MaxUint64)
 	for i, a := range answers {
 		if a.err != nil {
 			found.Gaps = append(found.Gaps, fmt.Sprintf("%s could not be searched: %v", redacted(c.config.Indexes[i].URL), a.err))
-		} else if found.Processors = append(found.Processors, a.status.Processor); a.status.HorizonPosition > after {
+		} else if found.Processors = append(found.Processors, a.status.Processor); a.status.HorizonPosition > s.after {
 			found.Gaps = append(found.Gaps, fmt.Sprintf("Processor %d's gateway has forgotten all up to position %d.", a.status.Processor, a.status.HorizonPosition))
 		}
 		if a.noUETR != nil {
@@ -156,15 +164,17 @@ func (c *Console) gather(answers []indexAnswer, after uint64) (found *foundPayme
 				through = min(through, page.NextAfter)
 			}
 			for _, p := range page.Results {
+				at := s.listedAt(&p, a.status.HorizonPosition)
+				listed[p.Position] = min(cmp.Or(listed[p.Position], at), at)
 				ends[p.Position] = max(ends[p.Position], cmp.Or(p.End, new(api.Event)).Position)
 			}
 		}
 	}
-	for _, position := range slices.Sorted(maps.Keys(ends)) {
+	for _, position := range slices.SortedFunc(maps.Keys(listed), func(a, b uint64) int { return cmp.Compare(listed[a], listed[b]) }) {
 		if len(found.Payments) == paymentsInAPage {
-			through = min(through, position-1)
+			through = min(through, listed[position]-1)
 		}
-		if position <= through {
+		if listed[position] <= through {
 			found.Payments = append(found.Payments, foundPayment{Position: position})
 		}
 	}

@@ -34,7 +34,7 @@ func TestPagesOfSeveralGatewaysMissAndRepeatNothing(t *testing.T) {
 	}
 	var got, want []uint64
 	for after, more := uint64(0), true; more; more = after > 0 {
-		found, _ := c.gather([]indexAnswer{answer(2, after), answer(7, after), {err: errors.New("down")}}, after)
+		found, _ := c.gather([]indexAnswer{answer(2, after), answer(7, after), {err: errors.New("down")}}, &search{after: after})
 		if after = found.NextAfter; len(found.Gaps) != 1 || len(found.Processors) != 2 || len(found.Payments) > paymentsInAPage {
 			t.Fatalf("a page is %+v", found)
 		}
@@ -49,6 +49,32 @@ func TestPagesOfSeveralGatewaysMissAndRepeatNothing(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+// Two gateways each have 25 holds, whose acceptances have the reference, and alternate from position 101 on.
+func TestHoldsThatAreFoundByTheirEndsAreAllShown(t *testing.T) {
+	c, s := &Console{config: Config{Indexes: make([]Index, 2)}}, &search{text: "Batch"}
+	answer := func(gateway uint64) indexAnswer {
+		var page api.Payments
+		for i := range uint64(25) {
+			if end := 101 + 2*i + gateway; end > s.after && len(page.Results) < paymentsInAPage {
+				page.Results = append(page.Results, api.Payment{Event: api.Event{Position: 1 + i + 25*gateway}, End: &api.Event{Position: end, Reference: s.text}})
+				page.NextAfter, page.More = end, i < 24
+			}
+		}
+		return indexAnswer{pages: []api.Payments{page}}
+	}
+	var got []uint64
+	for range 3 {
+		found, _ := c.gather([]indexAnswer{answer(0), answer(1)}, s)
+		for _, p := range found.Payments {
+			got = append(got, p.Position)
+		}
+		s.after = found.NextAfter
+	}
+	if slices.Sort(got); len(got) != 50 || len(slices.Compact(got)) != 50 || s.after != 0 {
+		t.Errorf("three pages have %v, and the next begins after %d", got, s.after)
 	}
 }
 
@@ -68,7 +94,7 @@ func TestOneAnswerHidesNoOthersResults(t *testing.T) {
 		defer gateway.Close()
 		return c.askIndex(t.Context(), Index{URL: gateway.URL, TokenFile: token}, &search{text: "Rent", uetr: ledger.KeyOf(1)})
 	}
-	found, _ := c.gather([]indexAnswer{ask(`{"results": [{"position": 7}]}`), ask(`{"more": true, "next_after": 0}`)}, 0)
+	found, _ := c.gather([]indexAnswer{ask(`{"results": [{"position": 7}]}`), ask(`{"more": true, "next_after": 0}`)}, new(search))
 	if len(found.Payments) != 1 || len(found.Processors) != 1 || len(found.Gaps) != 2 {
 		t.Errorf("the page is %+v", found)
 	}
