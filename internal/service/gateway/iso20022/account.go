@@ -64,6 +64,18 @@ func accountOf(n node) (account ledger.Account, ours bool) {
 	return account, true
 }
 
+// meantBy is accountOf for a text that may have space around it. Earlier releases took that for an account which a bank keeps itself.
+func meantBy(n node) (account ledger.Account, ours bool) {
+	if account, ours = accountOf(n); ours {
+		return account, true
+	}
+	if account, ours = parseIBAN(n.quiet().at("Id/IBAN").word()); ours {
+		return account, true
+	}
+	account, err := ledger.ParseAccount(n.quiet().at("Id/Othr/Id").word())
+	return account, err == nil
+}
+
 // parseIBAN is the inverse of IBAN.
 func parseIBAN(text string) (account ledger.Account, valid bool) {
 	if parts := ownIBANForm.FindStringSubmatch(text); parts != nil {
@@ -100,6 +112,11 @@ func settlementAccount(transaction node, party string) ledger.Account {
 	} else if agentsIsOurs && agents != account {
 		transaction.at(party+"AgtAcct").rejectf(WrongAccount, "%sAcct is another account of the ledger; give only the one that is meant", party)
 	}
+	for _, name := range []string{"Acct", "AgtAcct"} {
+		if !ours {
+			account, ours = meantBy(transaction.at(party + name)) // which identifies it, though checkAccounts rejects it
+		}
+	}
 	if !ours {
 		transaction.at(party+"Acct").rejectf(WrongAccount,
 			"give an account of the ledger here or in %sAgtAcct: an IBAN that begins with %s, or processor:index", party, ibanCountry)
@@ -120,7 +137,11 @@ func (r *reader) checkAccounts(transaction node, t *Transaction) {
 	}
 	for _, name := range []string{"DbtrAcct", "DbtrAgtAcct", "CdtrAgtAcct", "CdtrAcct"} {
 		n := transaction.at(name)
-		if _, ours := accountOf(n); ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
+		_, ours := accountOf(n)
+		if meant, is := meantBy(n); is && !ours {
+			n.rejectf(WrongAccount, "this has space around it; give just %s if that is meant", meant)
+		}
+		if ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
 			n.at("Ccy").rejectf(wrongCurrency, "this account is in %s", r.Currency.Code)
 		}
 	}

@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -43,11 +44,11 @@ func (r *reader) readInitiation(document node) {
 	// Two that are alike would both get the status of the one that is paid.
 	places := make(map[ledger.Key]int, len(r.Transactions))
 	for i, t := range r.Transactions {
-		if first, taken := places[t.Entry.Key]; taken && t.Identified {
-			body.failf("transactions %d and %d have the same identifiers; give each its own EndToEndId or InstrId, and its own UETR", first+1, i+1)
+		if first := cmp.Or(places[t.Entry.Key], places[t.CommonKey()]); first != 0 && t.Identified {
+			body.failf("transactions %d and %d have the same identifiers; give each its own EndToEndId or InstrId, and its own UETR", first, i+1)
 			r.Transactions[i].Identified = false
 		}
-		places[t.Entry.Key] = i
+		places[t.Entry.Key], places[t.CommonKey()] = i+1, i+1
 	}
 }
 
@@ -80,7 +81,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 			*n.fault = misfit
 		}
 		if t.Derived {
-			t.Entry.Key = initiatedKey(scope, n, &t.IDs)
+			t.derive(func(space string) ledger.Key { return initiatedKey(scope, n, &t.IDs, space) })
 		}
 		if fault := *n.fault; fault != nil {
 			fault.Path = asInitiated.Replace(fault.Path)
@@ -125,7 +126,7 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 func debtorOf(payment *element) string {
 	n := node{element: payment}.quiet()
 	name := strconv.AppendQuote(nil, strings.Trim(accountName(n.at("DbtrAcct")), xmlSpace))
-	if _, ours := accountOf(n.at("DbtrAcct")); !ours {
+	if _, ours := meantBy(n.at("DbtrAcct")); !ours {
 		name = strconv.AppendQuote(name, strings.TrimSuffix(bicOf(n, "Dbtr").optional(), "XXX"))
 	}
 	for _, path := range []string{"Dbtr/Nm", "Dbtr/Id", "UltmtDbtr/Nm", "UltmtDbtr/Id"} {
@@ -138,12 +139,18 @@ func debtorOf(payment *element) string {
 
 // initiatedKey does not depend on a transaction's place, so a file can be split, or corrected and sent again. A customer's identifiers
 // are unique only for that customer. Changing this would make a resent file pay again.
-func initiatedKey(scope []string, n node, id *IDs) ledger.Key {
-	names := []string{id.Instruction, id.EndToEnd}
-	if provided(id.Instruction)+provided(id.EndToEnd) == "" {
-		names = []string{accountName(n.at("CdtrAcct"))}
+func initiatedKey(scope []string, n node, id *IDs, space string) ledger.Key {
+	trimmed := func(texts ...string) (all []string) {
+		for _, text := range texts {
+			all = append(all, strings.Trim(text, space))
+		}
+		return all
 	}
-	sum := canon.Sum("message-key", fmt.Appendf(nil, "%s/%q/%q", Initiation, scope, names))
+	names := trimmed(id.Instruction, id.EndToEnd)
+	if provided(names[0])+provided(names[1]) == "" {
+		names = trimmed(accountName(n.at("CdtrAcct")))
+	}
+	sum := canon.Sum("message-key", fmt.Appendf(nil, "%s/%q/%q", Initiation, trimmed(scope...), names))
 	return asUETR(ledger.Key(sum[:]))
 }
 

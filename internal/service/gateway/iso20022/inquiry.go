@@ -38,7 +38,7 @@ func (o *Original) Claim() ledger.Key {
 	if o.transaction == "" {
 		return ledger.Key{}
 	}
-	return (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)
+	return (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)("")
 }
 
 // NotLogged answers an inquiry that finds no payment. It is not final, since the payment may be on its way through any gateway.

@@ -172,7 +172,7 @@ func (o *Original) agreesOnAcceptance(p *Payment) bool {
 	return gap.Abs() < unit
 }
 
-func fits(given, known string) bool { return given == "" || given == known }
+func fits(given, known string) bool { return Bare(given) == "" || Bare(given) == Bare(known) }
 
 func allAre[T comparable](given []T, known T) bool {
 	return !slices.ContainsFunc(given, func(each T) bool { return each != known })

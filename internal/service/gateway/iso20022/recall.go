@@ -69,8 +69,8 @@ func (r *reader) readCases(document node) {
 		t := r.original(n, node{fault: n.fault})
 		t.Original.requireName(n)
 		t.Transaction = identifier(n.at("CxlId").or(n.at("CxlStsId")))
-		t.Entry.Key, t.Answer = r.key("Id", t.Transaction), answer
-		t.Identified, t.Derived = *n.fault == nil, true
+		t.derive(r.key("Id", t.Transaction))
+		t.Identified, t.Answer = *n.fault == nil, answer
 		r.particulars(&t.Original, n, node{fault: n.fault})
 		if own := n.at("TxCxlSts"); own.present() && own.word() != answer {
 			own.failf("Sts/Conf says otherwise")

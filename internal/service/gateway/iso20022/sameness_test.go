@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -112,5 +113,30 @@ func TestATimeTakesNoRoomThatDetailsNeed(t *testing.T) {
 	}
 	if refused == 0 || refused == maxDetails-1700 {
 		t.Error("the limit is not among these lengths")
+	}
+}
+
+func TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid(t *testing.T) {
+	routing, sound := scheme, read(t, sample(t, "pain.001"), now)[0]
+	routing.Directory = Directory{"AAAADEFF": {Index: 90}}
+	for _, agent := range []string{"", tagged("BICFI", "AAAADEFF")} {
+		padded := regexp.MustCompile("(?s)<DbtrAgt>.*</DbtrAgt>").ReplaceAllString(changed(t, "pain.001", "0:85", "0:85 "), inside("DbtrAgt/FinInstnId", agent))
+		m, fault := routing.Read([]byte(padded), now)
+		if fault != nil {
+			t.Fatal(fault)
+		}
+		if got := m.Transactions[0]; got.Fault == nil || !got.Identified || got.CommonKey() != sound.Entry.Key || got.Debtor != sound.Debtor {
+			t.Errorf("with the agent %q, it is %+v", agent, got)
+		}
+	}
+}
+
+func TestACopyThatHasGainedMuchSpaceIsStillIdentified(t *testing.T) {
+	space := strings.Repeat(" ", 40)
+	sound := read(t, sample(t, "pacs.008"), now)
+	for i, got := range read(t, changed(t, "pacs.008", "<UETR>", "<UETR>"+space, "<EndToEndId>", "<EndToEndId>"+space), now) {
+		if !got.Identified || got.Entry.Key != sound[i].Entry.Key {
+			t.Errorf("transaction %d is %+v", i+1, got)
+		}
 	}
 }

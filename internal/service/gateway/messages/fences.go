@@ -38,7 +38,8 @@ func fenceName(t *iso20022.Transaction) canon.Hash {
 	if o := &t.Original; t.Entry.Key == (ledger.Key{}) && t.UETR == "" && !t.HasTxID() && len(o.Positions) > 0 {
 		payment = o.Positions[len(o.Positions)-1]
 	}
-	return canon.Sum("message-fence", t.Entry.Key[:], t.Details.Trimmed[:], binary.BigEndian.AppendUint64(nil, payment))
+	key := t.CommonKey()
+	return canon.Sum("message-fence", key[:], t.Details.Trimmed[:], binary.BigEndian.AppendUint64(nil, payment))
 }
 
 // heldByFence is the status of a sound copy that has met its fence.

@@ -69,8 +69,8 @@ func (n *naming) spellings(plain ledger.Key) []ledger.Key {
 
 // names are the keys of one transaction.
 type names struct {
-	key, claim ledger.Key   // the claim is zero unless it has both a UETR and a TxId
-	former     []ledger.Key // of whichever of those is derived
+	key, claim ledger.Key   // as in the transaction
+	former     []ledger.Key // of whichever of those are derived
 	mark       ledger.Key   // zero if it needs none
 	lostMarks  []ledger.Key
 	rejections []rejection // those under the present secret come first
@@ -89,6 +89,10 @@ func (n *naming) of(t *iso20022.Transaction) names {
 	}
 	all := n.spellings(plain)
 	*derived, m.former = all[0], all[1:]
+	if t.Derived && m.claim != (ledger.Key{}) {
+		all = n.spellings(m.claim)
+		m.claim, m.former = all[0], append(m.former, all[1:]...)
+	}
 	if m.claim == m.key {
 		m.claim = ledger.Key{}
 	}
@@ -207,12 +211,15 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	var again []int
 	for k, i := range indexes {
 		claims, own := results[ends[k]:ends[k+1]-1], results[ends[k+1]-1]
-		claimed := slices.ContainsFunc(claims, func(r client.Result) bool { return r.Key == named[k].claim && r.Position != 0 })
-		if own.Status == client.Conflict && own.Position == 0 && !claimed {
+		claimed := slices.IndexFunc(claims, func(r client.Result) bool { return r.Key == named[k].claim && r.Position != 0 })
+		if barred := own.Status == client.Conflict && own.Position == 0; barred && claimed < 0 {
 			again = append(again, i)
-		} else {
-			x.outcomes[i] = named[k].outcomeOf(&x.transactions[i], own)
+			continue
+		} else if barred && x.transactions[i].Derived { // perhaps by a copy with other space
+			own = claims[claimed]
+			own.Status = client.Conflict
 		}
+		x.outcomes[i] = named[k].outcomeOf(&x.transactions[i], own)
 	}
 	if len(again) > 0 && ctx.Err() == nil {
 		time.Sleep(renameAfter)

@@ -117,6 +117,14 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		if logged, known = x.loggedAs(ctx, result, next); !known {
 			return
 		}
+		byClaim := t.Derived && logged.Kind == ledger.Claim
+		for byClaim && logged.Kind == ledger.Claim && logged.Linked { // a copy with space around its identifiers ends that chain
+			next, err := x.Client.EntryAt(ctx, result.Position+1)
+			if err != nil {
+				return
+			}
+			logged, result.Position, result.Outcome = next.Entry, next.Position, next.Outcome
+		}
 		if !isAlike(t, &logged) {
 			x.reject(i, iso20022.Duplicate, anotherTransaction)
 			return
@@ -128,8 +136,10 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 		if read && !t.Repeats(&details, result.Time) || !read && !x.mayHoldDetails(ledger.Logged{Entry: logged, Processor: x.Processor}) {
 			result.Status = client.Conflict
 		} else if !read && !x.memos.Recognises(&logged, t.Identity()) {
-			x.noteUnread(ctx, i, result)
-			return
+			if result.Status = client.Conflict; !byClaim { // a copy's memo would have had a tag
+				x.noteUnread(ctx, i, result)
+				return
+			}
 		}
 	}
 	switch {
@@ -147,6 +157,9 @@ func (x *exchange) note(ctx context.Context, i int, result client.Result, next .
 func isAlike(t *iso20022.Transaction, logged *ledger.Entry) bool {
 	sent := t.Entry
 	sent.Key, sent.Memo, sent.HoldUntil, sent.Deadline = logged.Key, logged.Memo, logged.HoldUntil, logged.Deadline
+	if iso20022.Bare(sent.Reference) == iso20022.Bare(logged.Reference) {
+		sent.Reference = logged.Reference
+	}
 	if t.FromRouted {
 		sent.From = logged.From
 	}

@@ -31,8 +31,9 @@ func (n *naming) rejections(t *iso20022.Transaction) (all []rejection) {
 	if !t.FromRouted { // a pain.001 gives that account outside the transaction
 		debtor += t.Entry.From.String()
 	}
+	common := t.CommonKey()
 	add := func(code, outside string) {
-		sum := canon.Sum("message-rejection", t.Entry.Key[:], t.Details.Trimmed[:], []byte(code), []byte(outside))
+		sum := canon.Sum("message-rejection", common[:], t.Details.Trimmed[:], []byte(code), []byte(outside))
 		for _, key := range n.spellings(iso20022.KeyLike(t.Entry.Key, sum)) {
 			all = append(all, rejection{code, key})
 		}

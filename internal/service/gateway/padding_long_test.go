@@ -1,0 +1,53 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/google/uuid"
+)
+
+func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	pad := func(message, name string, spaces int) string {
+		return strings.ReplaceAll(message, "</"+name+">", strings.Repeat(" ", spaces)+"</"+name+">")
+	}
+	account := func(name, id string) string { return tag(name, tag("Id", tag("Othr", tag("Id", id)))) }
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for i, spaces := range [][]int{{1, 0, 2, 1}, {0, 1}} {
+		id := func(name string) string { return fmt.Sprint(name, i) }
+		paid := pay(t, b.payer, transfer(uint64(i+1), "0:4", "1:4", 5000))[0].Position
+		file := func(name string) string {
+			return message("pain.001.001.09", "CstmrCdtTrfInitn", tag("PmtInf", tag("PmtInfId", id(name))+tag("PmtMtd", "TRF")+
+				tag("ReqdExctnDt", tag("Dt", "2026-03-02"))+tag("Dbtr", "")+account("DbtrAcct", "0:3")+tag("DbtrAgt", "<FinInstnId/>")+
+				tag("CdtTrfTxInf", tag("PmtId", tag("EndToEndId", "E"))+`<Amt><InstdAmt Ccy="TND">1</InstdAmt></Amt>`+account("CdtrAcct", "1:3"))))
+		}
+		for _, c := range []struct{ name, message string }{
+			{"MsgId", file("M")},
+			{"PmtInfId", file("P")},
+			{"EndToEndId", file("E")},
+			{"TxId", pacs008(credit(1, tag("TxId", id("T")), "1", ""))},
+			{"EndToEndId", pacs008(credit(2, tag("UETR", uuid.NewString()), "1", ""))},
+			{"RtrId", pacs004(id("R"), tag("OrgnlClrSysRef", paid), "1")},
+		} {
+			sender := b.payer
+			if c.name == "RtrId" {
+				sender = b.payee
+			}
+			cases.Go(func() {
+				t.Run(fmt.Sprint(c.name, spaces), func(t *testing.T) {
+					first := b.begin(t, sender, pad(c.message, c.name, spaces[0]))
+					for _, n := range spaces[1:] {
+						want(t, fmt.Sprint("the position with ", n), b.begin(t, sender, pad(c.message, c.name, n)), first)
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# 654: an account with a space after it debited the bank instead
+
+Date: 2027-01-09. Commit: d79a3ef. Status: current.
+
+**Found by** a model that tested the connectors. `0:7 ` with a BIC was paid from the bank's settlement account, and the trimmed file then paid again from 0:7.
+
+**Cause.** Any text that was not exactly an account of the ledger counted as one that a bank keeps itself.
+
+**Fix.** One that would be the ledger's without its space gets `AC01`, once the log has been asked for it. Reading it as that account was not chosen: retries of what e0575b3 has routed would become conflicts.
+
+**Test.** `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` fails without the fix.
+
+**Cost.** A sender that pads such accounts must trim them.
