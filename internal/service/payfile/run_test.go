@@ -32,6 +32,7 @@ type world struct {
 	fault func(r *http.Request) error
 	// serial is how long the payee takes over each hold in turn, and delay how long over any.
 	serial, delay time.Duration
+	quick         int // so many holds at first take no time
 	// unlogged has the gateways that have forgotten the key 0, and those at which all stays pending.
 	unlogged map[string]api.Status
 	// The ledger itself rejects so many holds at first, for the reason.
@@ -118,6 +119,8 @@ func (w *world) serveHolds(out *bytes.Buffer, r *http.Request) error {
 		case known || r.URL.Query().Has("only_logged"):
 		case len(w.holds) < w.rejects:
 			w.holds[name] = hold{rejected: true}
+		case len(w.holds) < w.quick:
+			w.holds[name] = hold{end: time.Now()}
 		default:
 			w.log(name)
 			w.payeeFree = time.Now().Add(max(0, time.Until(w.payeeFree)) + w.serial)
@@ -240,6 +243,16 @@ func TestHoldsGoAtTheirPayeesPace(t *testing.T) {
 			w.payAll(t, routedPayroll(t, 450), 250, 210*each) // old rows say nothing of the pace
 		})
 	}
+}
+
+func TestEachBankAtAProcessorHasItsOwnPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, file := world{serial: 300 * time.Millisecond, quick: 150}, routedPayroll(t, 350)
+		for i := w.quick; i < len(file.Rows); i++ {
+			file.Rows[i].To.Index++
+		}
+		w.payAll(t, file, 0, 70*time.Second)
+	})
 }
 
 func TestHoldsThatTheLedgerRejectsSayNothingOfThePayeesPace(t *testing.T) {

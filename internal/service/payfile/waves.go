@@ -2,10 +2,10 @@ package payfile
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // This file paces holds. One that its payee does not reach within the time limit lapses, and has spent its identifier. So a payee gets
@@ -17,7 +17,7 @@ const (
 	watchEvery = time.Second
 )
 
-// payee is what a processor has shown of its pace.
+// payee is what a processor, or one bank there, has shown of its pace.
 type payee struct {
 	most    int           // holds in one wave
 	fastest time.Duration // its quickest answer
@@ -44,11 +44,11 @@ func (p *payee) endWave(limit time.Duration) {
 // waves pays a file that has holds. Each wave begins once all of the last have ended.
 type waves struct {
 	*run
-	payees map[ledger.ProcessorID]*payee
+	payees map[any]*payee // by processor, and by settlement account
 }
 
 func (r *run) payInWaves(ctx context.Context) error {
-	w := waves{r, map[ledger.ProcessorID]*payee{}}
+	w := waves{r, map[any]*payee{}}
 	for start, tried := 0, 0; start < len(r.Rows); {
 		end := min(start+r.batch, len(r.Rows))
 		if start > tried && !r.isNew(&r.Rows[start-1]) {
@@ -84,22 +84,28 @@ func (w waves) recall(ctx context.Context, rows span) error {
 // isNew reports whether this run may have logged a row that is final.
 func (f *File) isNew(row *Row) bool { return f.began == nil || row.Position > *f.began }
 
-func (w waves) payeeOf(row *Row) *payee {
-	if w.payees[row.To.Processor] == nil {
-		w.payees[row.To.Processor] = &payee{most: 1, fastest: w.timeLimit}
+// payeesOf returns both that a hold may have to wait for.
+func (w waves) payeesOf(row *Row) (both []*payee) {
+	for _, name := range []any{row.To.Processor, row.To} {
+		if w.payees[name] == nil {
+			w.payees[name] = &payee{most: 1, fastest: w.timeLimit}
+		}
+		both = append(both, w.payees[name])
 	}
-	return w.payees[row.To.Processor]
+	return both
 }
 
 // fit returns where a wave must end so that no payee gets too many.
 func (w waves) fit(start, end int) int {
 	for i := start; i < end; i++ {
 		if row := &w.Rows[i]; row.held && !row.Final() {
-			p := w.payeeOf(row)
-			if p.sent == p.most {
+			both := w.payeesOf(row)
+			if slices.ContainsFunc(both, func(p *payee) bool { return p.sent == p.most }) {
 				return i
 			}
-			p.sent++
+			for _, p := range both {
+				p.sent++
+			}
 		}
 	}
 	return end
@@ -111,9 +117,10 @@ func (w waves) send(ctx context.Context, wave span) error {
 		if !row.held || !w.isNew(row) || row.Position == 0 || iso20022.MayBeLedgersRefusal(row.Outcome) {
 			return
 		}
-		p := w.payeeOf(row)
-		if p.took = max(time.Since(began), 1); row.Outcome != iso20022.NoAnswer {
-			p.answered, p.fastest = p.answered+1, min(p.fastest, p.took)
+		for _, p := range w.payeesOf(row) {
+			if p.took = max(time.Since(began), 1); row.Outcome != iso20022.NoAnswer {
+				p.answered, p.fastest = p.answered+1, min(p.fastest, p.took)
+			}
 		}
 	}, wave)
 	for _, p := range w.payees {
