@@ -69,6 +69,21 @@ func TestAFileIsPaidOnceItsDayHasCome(t *testing.T) {
 	}
 }
 
+func TestAFilesDayNeverGoesBack(t *testing.T) {
+	file, come := changed(t, "pain.001", "2026-03-02T08:00:00Z", "2026-03-01T23:55:00"), false
+	for minute := range 70 {
+		at := time.Date(2026, 3, 1, 22, 55+minute, 0, 0, time.UTC)
+		due := read(t, file, at)[0].Entry.Deadline != Void
+		if come && !due {
+			t.Fatalf("at %v its day has not come, and a minute earlier it had", at)
+		}
+		come = due
+	}
+	if !come {
+		t.Error("its day never comes")
+	}
+}
+
 func TestWhatIsSaidOfAMessageThatWasNotMet(t *testing.T) {
 	refusal := changed(t, "pacs.002", "ACSP", "RJCT")
 	paid := StatusOf(7, ledger.Posted, 1, Details{})

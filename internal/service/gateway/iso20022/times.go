@@ -128,12 +128,16 @@ func (r *reader) ownZone(n node) (ahead time.Duration, known bool) {
 // untilItsDay is untilDay on the sender's clock. A message that tells nothing of that clock is held to the ledger's own day.
 //
 // A CreDtTm without a zone is a reading of that clock, which has gone on since. A file may have been made hours ago, so there
-// it can only bring the day forward.
+// it can only bring the day forward, and shows no zone: a guess would change, and take the day back, while the file is being paid.
 func (r *reader) untilItsDay(n node) time.Duration {
 	ahead, known := r.ownZone(n)
 	if !known {
 		ahead = r.created.offset()
-		if local := r.created.Sub(r.now); !r.created.zoned && local.Abs() <= widestZone && (local > 0 || !r.inFile) {
+		switch local := r.created.Sub(r.now); {
+		case r.created.zoned || local.Abs() > widestZone:
+		case r.inFile:
+			ahead = max(local, 0)
+		default:
 			ahead = max(local, local.Round(zoneStep))
 		}
 	}
