@@ -79,23 +79,30 @@ type memoCount struct {
 // formerMemoKeys is how often a processor may have changed its key between the encryption of a memo and its logging.
 const formerMemoKeys = 32
 
-// MemoKeysAt is MemoKeys without those that are known to have been replaced long before a position. A processor can have thousands,
+// memoHistory is a History that bounds the number of changes at a position, from below and from above.
+type memoHistory interface {
+	MemoChangesBefore(position uint64) int
+	MemoChangesThrough(position uint64) int
+}
+
+// MemoKeysAt is MemoKeys without those that are known to have been replaced long before a position, or made long after. A processor can have thousands,
 // and a memo that cannot be read costs a key agreement for each that is tried.
 func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPublic {
 	c.mu.Lock()
 	changes, counts := c.memoChanges, c.memoCounts
 	c.mu.Unlock()
-	before := 0
+	before, through := 0, len(changes)
 	if i := sort.Search(len(counts), func(i int) bool { return counts[i].position >= position }); i > 0 {
 		before = min(counts[i-1].changes, len(changes))
 	}
-	if h, knows := c.options.History.(interface{ MemoChangesBefore(position uint64) int }); knows && len(changes) > formerMemoKeys {
-		before = max(before, min(h.MemoChangesBefore(position), len(changes)))
+	if h, knows := c.options.History.(memoHistory); knows && len(changes) > formerMemoKeys {
+		before, through = max(before, min(h.MemoChangesBefore(position), through)), min(h.MemoChangesThrough(position), through)
 	}
+	late := max(len(changes[max(before, through):].Of(p))-formerMemoKeys, 0)
 	if former := changes[:before].Of(p); len(former) > formerMemoKeys {
-		return append(changes[before:].Of(p), former[:formerMemoKeys]...)
+		return append(changes[before:].Of(p)[late:], former[:formerMemoKeys]...)
 	}
-	return c.MemoKeys(p)
+	return append(changes.Of(p)[late:], c.Roster().MemoKeys(p)...)
 }
 
 // countMemoKeys notes how many changes the present has. It needs mu.

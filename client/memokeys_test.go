@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -37,6 +36,8 @@ type oneChangeAtEachPosition struct{ History }
 
 func (oneChangeAtEachPosition) MemoChangesBefore(position uint64) int { return int(position) - 1 }
 
+func (oneChangeAtEachPosition) MemoChangesThrough(position uint64) int { return int(position) }
+
 func TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
 	c := idleClient(t)
 	c.options.History = oneChangeAtEachPosition{}
@@ -46,10 +47,9 @@ func TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
 	if tried := c.MemoKeysAt(1, 200); !slices.Contains(tried, keys.MemoPublic{198}) || len(tried) != 1+formerMemoKeys {
 		t.Errorf("%d are tried", len(tried))
 	}
-	t.Run("later keys", func(t *testing.T) {
-		tried := len(c.MemoKeysAt(1, 2))
-		expected.Require(t, tried <= 2*formerMemoKeys, "%d are tried", tried)
-	})
+	if tried := c.MemoKeysAt(1, 2); !slices.Contains(tried, keys.MemoPublic{0}) || len(tried) > 2*formerMemoKeys {
+		t.Errorf("before many later keys, %d are tried", len(tried))
+	}
 }
 
 func TestAnAmendmentOfAProcessorsKeyIsPendingUntilNoPayerCanMissIt(t *testing.T) {

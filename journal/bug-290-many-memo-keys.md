@@ -16,5 +16,7 @@ and one processor can have 4,097 keys. It now remembers 131,072, in up to about 
 Such an entry still cost one failed decryption for each key. A gateway's history now notes the position of every 32nd change, in the file `memo-keys`, so at most 64 earlier keys are tried.
 `TestThePositionsOfMemoKeysOutlastARestart` covers the file, and `TestAMemoFromBeforeTheStartIsTriedOnlyWithTheKeysOfItsTime` was seen to fail without its use.
 
-**Left.** Events that an earlier release stored have no such notes, and a memo is still tried with every key that came after it. Both slow only the reading of old events.
-The part "later keys" of the second test is expected to fail.
+The same notes bound the keys that came after a memo. It is tried with those up to the next note, and 32 more of that processor's, so nothing changes for one that has few keys.
+Before 198 later keys, 34 are tried where it was all 200. The second test was seen to fail without that.
+
+**Left.** Events that an earlier release stored have no such notes, and a note cannot part the changes of one block. Both slow only the reading of those events.

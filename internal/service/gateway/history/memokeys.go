@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"os"
 	"sort"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
-// The log's list of memo keys has no positions, and a memo is tried with every key that is not known to be long before it. So the
+// The log's list of memo keys has no positions, and a memo is tried with every key that is not known to be far from it. So the
 // history notes where that list has grown, for the events that outlast a restart.
 
 const (
@@ -69,4 +70,13 @@ func (s *Store) markMemoKeys(at client.Cursor) {
 // MemoChangesBefore returns no more than the number of changes of memo keys before a position.
 func (s *Store) MemoChangesBefore(position uint64) int {
 	return int(s.memoMarks.Load().upTo(min(max(position, 1)-1, s.Position())).changes())
+}
+
+// MemoChangesThrough returns no less than the number of them up to a position, which is zero if it is not known.
+func (s *Store) MemoChangesThrough(position uint64) int {
+	marks := s.memoMarks.Load().upTo(s.Position())
+	if later := marks[len(marks.upTo(position-1)):]; position > 0 && len(later) > 0 {
+		return int(later[:markBytes].changes())
+	}
+	return math.MaxInt
 }

@@ -23,6 +23,9 @@ func TestThePositionsOfMemoKeysOutlastARestart(t *testing.T) {
 		if got := s.MemoChangesBefore(block.Header.Position); got > 20*i || got <= 20*i-markEvery {
 			t.Errorf("it knows %d of the %d changes before height %d", got, 20*i, block.Header.Height)
 		}
+		if got, made := s.MemoChangesThrough(block.Header.Position), 20*(i+1); got < made || got >= made+markEvery && i+2 < len(blocks) {
+			t.Errorf("it allows for %d changes through height %d, which has %d", got, block.Header.Height, made)
+		}
 	}
 	for _, block := range blocks {
 		must(t, s.Append(newsOf(block)))
