@@ -10,7 +10,7 @@ import (
 // The next epoch has only the rounds that were cut off, and cannot be cut. So liars gain one draw for each that is due anyway.
 
 // cutIfStarved ends the epoch with the present window, if some lane has had no working committee for the last.
-// No member can have voted beyond that.
+// No member can have voted beyond that. The log's first window does not count, since members that miss the first blocks abstain for that long.
 func (s *State) cutIfStarved(params ledger.Params) {
 	if !s.starved(params) {
 		s.starvedSince = 0
@@ -18,7 +18,7 @@ func (s *State) cutIfStarved(params ledger.Params) {
 	}
 	s.starvedSince = cmp.Or(s.starvedSince, s.Round)
 	whole, end := s.Plan.LastRound-s.Plan.FirstRound+1 == params.EpochRounds, s.Round+params.Window
-	if whole && s.Next == nil && s.Round >= s.starvedSince+params.Window && end+2*params.Window <= s.Plan.LastRound {
+	if whole && s.Next == nil && s.Round >= max(s.starvedSince, params.Window)+params.Window && end+2*params.Window <= s.Plan.LastRound {
 		cut := *s.Plan
 		cut.LastRound = end
 		s.Plan = &cut

@@ -23,3 +23,14 @@ func TestANewEpochHasAWindowBeforeItIsCutShort(t *testing.T) {
 		t.Errorf("the next plan was drawn after %d rounds, with a window of %d", waited, window)
 	}
 }
+
+func TestALaneWhoseMembersStartedLateDoesNotCutTheFirstEpochShort(t *testing.T) {
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, EpochRounds: 400, Protocol: ledger.Protocol5}).Roster)
+	f.only(0, proof.Fenced)
+	for f.Next == nil {
+		f.step(f.roster)
+	}
+	if window := f.roster.Genesis.Params.Window; f.Round < 2*window || f.Round > 3*window {
+		t.Errorf("the next plan was drawn after %d rounds, with a window of %d", f.Round, window)
+	}
+}
