@@ -1,9 +1,7 @@
 package docs
 
 import (
-	"bytes"
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -76,26 +74,14 @@ func switchStory() (*testnet.Sealer, map[string]any) {
 }
 
 func TestTheSwitchsVectorsAreWhatTheCodeWrites(t *testing.T) {
-	dir := t.TempDir()
-	if *update {
-		dir = filepath.Join("vectors", "switch")
-	}
+	dir := vectorsFolder(t, "switch")
 	s, values := switchStory()
 	files := audit.Files{Raw: filepath.Join(dir, "log.raw"), History: filepath.Join(dir, "history.csv")}
 	must(audit.Run(t.Context(), audit.Options{Genesis: s.Network.Genesis, Trust: s.Network.Trust(), Sources: []audit.Source{sealed{s}}, Files: files}))
 	dated := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol4})
 	values["dated-genesis.json"], values["dated-receipt.json"] = dated.Genesis, pay(dated.Sealer())
 	values["dated-cases.json"] = leafCases(dated.Sealer())
-	for name, value := range values {
-		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for _, file := range must(os.ReadDir(dir)) {
-		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector("switch/"+file.Name())) {
-			t.Errorf("%s has changed. If that is meant, change formats.md too, and run: go test ./docs -update", file.Name())
-		}
-	}
+	writeVectors(t, dir, values)
 }
 
 func TestReceiptsVerifyAcrossTheSwitchAndForgeriesDoNot(t *testing.T) {

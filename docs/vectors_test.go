@@ -133,11 +133,32 @@ func steps(r *proof.Receipt, report *audit.Report) map[string]any {
 	}
 }
 
-func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
-	dir := t.TempDir()
+// vectorsFolder returns where a test is to write the vectors of a subfolder. They are compared with the published ones when it ends.
+func vectorsFolder(t *testing.T, subfolder string) string {
 	if *update {
-		dir = "vectors"
+		return filepath.Join("vectors", subfolder)
 	}
+	dir := t.TempDir()
+	t.Cleanup(func() {
+		for _, file := range must(os.ReadDir(dir)) {
+			if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector(filepath.Join(subfolder, file.Name()))) {
+				t.Errorf("%s has changed. If that is meant, change formats.md too, and run: go test ./docs -update", file.Name())
+			}
+		}
+	})
+	return dir
+}
+
+func writeVectors(t *testing.T, dir string, values map[string]any) {
+	for name, value := range values {
+		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
+	dir := vectorsFolder(t, "")
 	s, busy, amended, answers := story()
 	files := audit.Files{History: filepath.Join(dir, "history.csv"), Balances: filepath.Join(dir, "balances.csv"), Raw: filepath.Join(dir, "log.raw")}
 	files.Entries = filepath.Join(dir, "entries.csv")
@@ -151,7 +172,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 	history, answer := s.State.Roster().Amendments, s.Blocks[len(s.Blocks)-2].Header.Position+1
 	transfer := must(proof.NewProver(busy).Receipt(rejected, history))
 	byValidators, byOperators := retired(s, transfer)
-	for name, value := range map[string]any{
+	writeVectors(t, dir, map[string]any{
 		"retired-validators.json": byValidators, "retired-operators.json": byOperators,
 		"genesis.json": s.Network.Genesis, "receipt-transfer.json": transfer, "steps.json": steps(transfer, report),
 		"receipt-amended.json": must(proof.NewProver(amended).Receipt(amended.Header.Position, history)),
@@ -160,11 +181,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 		"receipt-lapse.json":   must(proof.NewProver(answers).Receipt(report.Position, history)),
 		"receipt-accept.json":  must(proof.NewProver(answers).Receipt(answer, history)),
 		"receipt-balance.json": must(proof.NewProver(answers).Receipt(answer+5, history)),
-	} {
-		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	})
 	lapse := must(proof.NewProver(answers).Receipt(report.Position, history))
 	if err := os.WriteFile(filepath.Join(dir, "cases.jsonl"), cases(s, transfer, lapse), 0o600); err != nil {
 		t.Fatal(err)
@@ -176,16 +193,7 @@ func TestVectorsAreWhatTheCodeWrites(t *testing.T) {
 			later["anchor.json"] = proof.Trust{Roster: sealer, Since: h.Mark(), AsOf: time.Unix(0, h.Time).Add(30 * 24 * time.Hour)}.Anchor()
 		}
 	}
-	for name, value := range later {
-		if err := os.WriteFile(filepath.Join(dir, name), append(must(json.MarshalIndent(value, "", "  ")), '\n'), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for _, file := range must(os.ReadDir(dir)) {
-		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), vector(file.Name())) {
-			t.Errorf("%s has changed. If that is meant, change formats.md too, and run: go test ./docs -update", file.Name())
-		}
-	}
+	writeVectors(t, dir, later)
 }
 
 func vector(name string) []byte { return must(os.ReadFile(filepath.Join("vectors", name))) }

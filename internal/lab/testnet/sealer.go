@@ -38,6 +38,9 @@ type Content struct {
 	Fenced   []int          // committees whose slots are fenced; their bundles are dropped
 	Withheld []int          // a committee whose one slot is withheld; likewise
 	Passed   []int          // committees whose slots are passed; likewise
+	Hailed   proof.Hailed
+	// Down are validators that sign nothing. Unless it is nil, batches report that all other members attend.
+	Down []ledger.ValidatorID
 }
 
 // Block returns one of Blocks, as a disk would.
@@ -72,24 +75,37 @@ func (s *Sealer) Switch(to ledger.Protocol) *proof.Block {
 	return logged
 }
 
-// Commit executes and seals the next block. The whole fleet endorses it, and a bare quorum signs the seal.
-func (s *Sealer) Commit(content Content) chain.Committed { return s.seal(s.Execute(content)) }
+// Commit executes and seals the next block. All who are up endorse it, and a bare quorum signs the seal.
+func (s *Sealer) Commit(content Content) chain.Committed {
+	return s.seal(s.Execute(content), content.Down)
+}
 
 // Begin seals the first header, unless that is done, in which case it returns the zero value.
 func (s *Sealer) Begin() chain.Committed {
 	if s.State.Height() > 0 {
 		return chain.Committed{}
 	}
-	return s.seal(s.execute(0, nil, nil))
+	return s.seal(s.execute(0, "", nil, nil), nil)
 }
 
-func (s *Sealer) seal(block *proof.Block) chain.Committed {
+func (s *Sealer) seal(block *proof.Block, down []ledger.ValidatorID) chain.Committed {
 	fleet, h := proof.FleetOf(s.State.Roster()), &block.Header
+	certify := func(phase proof.Phase, count int) *proof.Certificate {
+		c := &proof.Certificate{Statement: h.Statement(phase, 0), Signers: proof.NewSigners(len(fleet.Members))}
+		for seat, id := range fleet.Members {
+			if count > 0 && !slices.Contains(down, id) {
+				c.Signers.Add(seat)
+				count--
+			}
+		}
+		s.Network.Sign(fleet, c)
+		return c
+	}
 	var endorsement *proof.Certificate
 	if h.Endorsers != 0 {
-		endorsement = s.Network.Certify(fleet, h.Statement(proof.Prepare, 0), len(fleet.Members))
+		endorsement = certify(proof.Prepare, len(fleet.Members))
 	}
-	done := s.State.Commit(*s.Network.Certify(fleet, h.Statement(proof.Commit, 0), fleet.Quorum()), endorsement)
+	done := s.State.Commit(*certify(proof.Commit, fleet.Quorum()), endorsement)
 	s.Blocks = append(s.Blocks, done.Block)
 	return done
 }
@@ -120,14 +136,14 @@ func (s *Sealer) Execute(content Content) *proof.Block {
 		}
 		content.Bundles = nil
 	}
-	return s.execute(last, closings, batches)
+	return s.execute(last, content.Hailed, closings, batches)
 }
 
-func (s *Sealer) execute(round uint64, closings proof.Closings, batches []*ledger.Batch) *proof.Block {
+func (s *Sealer) execute(round uint64, hailed proof.Hailed, closings proof.Closings, batches []*ledger.Batch) *proof.Block {
 	at, roster := s.State.Epoch(), s.State.Roster()
 	h := proof.Header{
 		Height: s.State.Height() + 1, Previous: s.State.HeadHash(), Epoch: at.Plan.Epoch, Round: round, Proposer: at.SealLeader,
-		Time: s.Start.Add(time.Duration(round) * s.State.Params().Round).UnixNano(),
+		Time: s.Start.Add(time.Duration(round) * s.State.Params().Round).UnixNano(), Hailed: hailed,
 	}
 	if s.State.OpensEpoch() {
 		h.Reveal = s.Network.Voter(roster.Validators[h.Proposer].VoteKey).Sign(epoch.RevealMessage(roster.Seed, h.Epoch))
@@ -144,6 +160,11 @@ func (s *Sealer) order(round uint64, c int, content Content) *ledger.Batch {
 	for _, bundle := range content.Bundles {
 		if params.LaneOf(bundle.ID, number) == params.Lane(c) {
 			batch.Bundles = append(batch.Bundles, bundle)
+		}
+	}
+	for seat, id := range s.State.Epoch().Plan.Committees[c].Members {
+		if content.Down != nil && !slices.Contains(content.Down, id) {
+			batch.Attendance.Prompt |= 1 << seat
 		}
 	}
 	return batch

@@ -59,6 +59,13 @@ test("a dated genesis begins with its own protocol", () => {
   assert.equal(new Verifier(dated, { possessionChecked: true }).verify(vector("switch/dated-receipt")).version, 4);
 });
 
+for (const name of ["draws", "pending"]) {
+  test(`the receipt of ${name} verifies under protocol 5`, () => {
+    const verifier = new Verifier(vector(`protocol-5/${name}-genesis`), { possessionChecked: true });
+    assert.equal(verifier.verify(vector(`protocol-5/${name}-receipt`)).version, 5);
+  });
+}
+
 for (const { name, fails, receipt } of JSON.parse(vector("switch/dated-cases"))) {
   test(`under protocol 4, ${fails ? "refuses" : "accepts"} ${name}`, () => {
     const verify = () => new Verifier(dated, { possessionChecked: true }).verify(JSON.stringify(receipt));
