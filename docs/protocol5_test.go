@@ -9,6 +9,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -182,6 +183,37 @@ func pendingStory(t *testing.T) *narrated {
 	return n
 }
 
+// sweep plays fleets of many shapes, in which members die, come back and get new keys. A last header's hash covers every plan before it.
+func sweep(t *testing.T) (lastHeaders []canon.Hash) {
+	for seed := range uint64(60) {
+		random := rand.NewPCG(seed, 0)
+		below := func(n int) int { return int(random.Uint64() % uint64(n)) }
+		n := &narrated{t: t, Sealer: testnet.New(testnet.Shape{
+			Seed: seed, Committees: 1 + below(4), Size: 4 + below(7), Reserves: below(4), Operators: 4 + below(4), Regions: 1 + below(4),
+			Accounts: 3, EpochRounds: 40, Protocol: ledger.Protocol5, Edit: func(g *ledger.Genesis) { g.Params.Window = 4 },
+		}).Sealer()}
+		fleet := len(n.Network.Roster.Fleet)
+		for step := range 6 {
+			var down []ledger.ValidatorID
+			for _, committee := range n.State.Epoch().Plan.Committees {
+				down = append(down, committee.Members[below(len(committee.Members)):]...)
+			}
+			down = down[:min(len(down), fleet-ledger.Quorum(fleet))]
+			if below(3) == 0 {
+				id := below(fleet)
+				v, _, _ := n.Network.Validator(id + 100*(step+1)*len(n.Network.Operators))
+				n.amend("new keys", &ledger.Amendment{Validators: []ledger.Change{{ID: ledger.ValidatorID(id), Validator: v}}}, ledger.Posted)
+			}
+			for range below(5) {
+				n.play(testnet.Content{Down: down, Fenced: []int{0, 1, 2}})
+			}
+			n.playEpoch("some are down", down...)
+		}
+		lastHeaders = append(lastHeaders, n.State.HeadHash())
+	}
+	return lastHeaders
+}
+
 // taggedMemos has a client's memo, whose subject is its text, and one of ISO 20022.
 func taggedMemos() (memos []object) {
 	seed, readerSeed := canon.Sum("vector", []byte("sender")), canon.Sum("vector", []byte("reader"))
@@ -201,7 +233,7 @@ func TestTheVectorsOfProtocol5AreWhatTheCodeWrites(t *testing.T) {
 	drawsStory(t).publish(dir, "draws")
 	growthStory(t).publish(dir, "growth")
 	pendingStory(t).publish(dir, "pending")
-	writeVectors(t, dir, object{"memos.json": object{"memos": taggedMemos()}})
+	writeVectors(t, dir, object{"memos.json": object{"memos": taggedMemos()}, "sweep.json": sweep(t)})
 }
 
 func TestASecondWriterMakesTheSameTaggedMemos(t *testing.T) {

@@ -25,7 +25,7 @@ import (
 // Peers would hide a break, by giving back whatever a start had dropped.
 func TestStoredFoldersOpenAlone(t *testing.T) {
 	if *release != "" {
-		recordAll(t)
+		t.Run("record", recordAll)
 	}
 	eachFixture(t, func(t *testing.T, dir devnet.Dir, noted *notes) {
 		validators, gateways := factsOf(t, dir)
@@ -67,6 +67,9 @@ func TestFixturesHaveTheirHardCases(t *testing.T) {
 			"coded":   coded == len(noted.Validators),
 			"amended": len(receipt.Proof.Amendments) > 0,
 			"killed":  withBlock == 0 && committed >= ledger.Quorum(len(noted.Validators)),
+
+			"all-files-founded":  len(receipt.Proof.Amendments) == 0 && checkpointed > 0,
+			"all-files-switched": len(receipt.Proof.Amendments) == 1 && checkpointed > 0,
 		}[path.Base(t.Name())] {
 			t.Errorf("its last receipt is %+v, and its validators have %+v", receipt, noted.Validators)
 		}

@@ -8,13 +8,11 @@
 package stored
 
 import (
-	"archive/zip"
 	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -24,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -86,33 +85,13 @@ func kept(dir devnet.Dir, name string) string { return filepath.Join(string(dir)
 
 // eachFixture runs a test on a fresh copy of each archive.
 func eachFixture(t *testing.T, test func(*testing.T, devnet.Dir, *notes)) {
-	archives, err := filepath.Glob("testdata/*/*.zip")
-	if err != nil || len(archives) == 0 {
-		t.Fatal("there are no fixtures: ", err)
-	}
-	for _, archive := range archives {
-		t.Run(strings.TrimSuffix(strings.TrimPrefix(archive, "testdata/"), ".zip"), func(t *testing.T) {
-			t.Parallel()
-			dir, noted := unpack(t, archive)
-			test(t, dir, noted)
-		})
-	}
+	testdisk.EachStored(t, e2e.Root(), "*", func(t *testing.T, dir string) { test(t, devnet.Dir(dir), notesIn(t, devnet.Dir(dir))) })
 }
 
-func unpack(t *testing.T, archive string) (devnet.Dir, *notes) {
-	files, err := zip.OpenReader(archive)
-	check(t, err)
-	defer files.Close()
-	dir, noted := t.TempDir(), new(notes)
-	check(t, os.CopyFS(dir, files))
-	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return os.Chmod(path, 0o600) // keys are refused if others can read them
-	}))
-	check(t, json.Unmarshal(read(t, kept(devnet.Dir(dir), "notes.json")), noted))
-	return devnet.Dir(dir), noted
+func notesIn(t *testing.T, dir devnet.Dir) *notes {
+	noted := new(notes)
+	check(t, json.Unmarshal(read(t, kept(dir, "notes.json")), noted))
+	return noted
 }
 
 // ask makes a call until it has a final answer. Events come back as a JSON array.

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -37,6 +38,8 @@ func recordAll(t *testing.T) {
 	record(t, "amended", brisk, (*recording).amend, (*recording).stop)
 	record(t, "killed", nil, func(*recording) {}, (*recording).losePower)
 	record(t, "coded", append(brisk, "--committees", "4", "--keep", "1s"), (*recording).drop, (*recording).stop)
+	record(t, "all-files-founded", brisk, (*recording).leaveSideFiles, (*recording).stop)
+	record(t, "all-files-switched", append(brisk, "--protocol", fmt.Sprint(ledger.LatestProtocol-1)), (*recording).switchProtocol, (*recording).stop)
 }
 
 // recording is a network of the release, and the notes on it so far.
@@ -48,9 +51,13 @@ type recording struct {
 
 func record(t *testing.T, name string, flags []string, middle, end func(*recording)) {
 	archive := filepath.Join("testdata", *release, name+".zip")
-	if _, err := os.Stat(archive); err == nil {
-		return
+	if _, err := os.Stat(archive); err != nil {
+		t.Run(name, func(t *testing.T) { recordIn(t, archive, flags, middle, end) })
 	}
+}
+
+func recordIn(t *testing.T, archive string, flags []string, middle, end func(*recording)) {
+	t.Parallel()
 	shape := []string{"--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--profile-bytes", "16"}
 	r := &recording{t: t, Network: e2e.StartProgram(t, *program, append(shape, flags...)...)}
 	check(t, os.Mkdir(kept(r.Dir, ""), 0o700))
@@ -124,6 +131,7 @@ func (r *recording) pay() {
 		body := fmt.Sprintf(`{"resolutions": [{"key": "%d", "hold": %d, "action": %q}]}`, 10+i, submit(r.t, r.Network, placing).Position, action)
 		r.note(exchange{Gateway: 1, Path: "/v1/resolutions", Body: body})
 	}
+	r.note(transfers(transfer(14, "0:1", "1:1", `, "memo": "c0ffee"`)))
 	r.run("issue 0:2 500 --dir", string(r.Dir))
 }
 
@@ -230,7 +238,17 @@ func (r *recording) amend() {
 	r.awaitEpoch(r.Status(0).Epoch + 2)
 }
 
-func (r *recording) stop() { r.Stop() }
+// switchProtocol leaves a memo of each protocol.
+func (r *recording) switchProtocol() {
+	enact(r.t, r.Network, *program, kept(r.Dir, ""), "--protocol", fmt.Sprint(ledger.LatestProtocol))
+	r.leaveSideFiles()
+	r.note(transfers(transfer(15, "0:1", "1:1", `, "memo": "decade"`)))
+}
+
+func (r *recording) stop() {
+	r.Stop()
+	r.End(syscall.SIGTERM, r.Processes()...) // those that were restarted by hand
+}
 
 // losePower kills the validators, and cuts each one's write-ahead log just before the block of the last receipt, as a loss
 // of power would before that was synced. Gateway 0 has saved that block's place, and gateway 1 is killed.

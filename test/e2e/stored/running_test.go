@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
@@ -25,8 +26,8 @@ func TestStoredNetworksGoOn(t *testing.T) {
 // The audit that the release saved is resumed across the switch.
 func TestAStoredNetworkSwitchesItsProtocol(t *testing.T) {
 	t.Parallel()
-	dir, noted := unpack(t, "testdata/c7b185c/amended.zip")
-	n := revive(t, dir, noted)
+	dir := devnet.Dir(testdisk.Unpack(t, "testdata/c7b185c/amended.zip"))
+	n := revive(t, dir, notesIn(t, dir))
 	enact(t, n.Network, e2e.Binary(t), t.TempDir(), "--protocol", fmt.Sprint(ledger.LatestProtocol))
 	n.Find("the latest protocol", func(s *validator.Status) bool { return s.Protocol == ledger.LatestProtocol })
 	n.payAfresh()
