@@ -10,6 +10,8 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 **Test.** `TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown`. `TestOnlyHoldsOutlastTheHorizon` replaces a test which required that dated holds are forgotten, and counts the kept postings as strictly.
 
+Each was seen to fail with its part of the fix taken out.
+
 **Cost.** Two postings for ever for each hold with a dated key.
 
 **Replaced test.** TestOnlyHoldsWithUndatedKeysOutlastTheHorizon required the fault, and became `TestOnlyHoldsOutlastTheHorizon`. A model that read both found it as strict.

@@ -10,7 +10,7 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 Showing a transfer unchecked once a budget is spent was not chosen. A flood could then hide a true return, which is bug 111.
 
-**Test.** `TestOneAnswerShowsAllThatIsForeignInABlock`.
+**Test.** `TestOneAnswerShowsAllThatIsForeignInABlock`, which was seen to fail without the fix.
 
 **Blocks that every validator lacks** were found later, by a model that tested the fixes: 5,000 such returns slowed events to 8 a second, and stopped a Go feed. The fetches ahead threw their failures away, and were begun again for each event.
 A fetch now notes that its payment is gone, and after one, fetches wait for no neighbours. The 5,000 take 6 s. `TestReturnsOfPaymentsThatAreGoneAreJudgedSideBySide` was seen to fail without that.
@@ -19,5 +19,4 @@ A fetch now notes that its payment is gone, and after one, fetches wait for no n
 
 **Left.** Each old block that a payer names is still read once, within the key's quota. That was not measured on a long log.
 To judge without reading, a gateway would need a record of every payment before its horizon, and its folder would have no bound. One without a horizon reads nothing.
-
-The test was seen to fail without the fix.
+`TestFalseReturnsCannotHaveEveryOldBlockRead` is expected to fail.

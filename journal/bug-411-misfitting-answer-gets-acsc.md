@@ -11,7 +11,8 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 e0575b3 used the keys of c7b185c. But c7b185c cannot have logged anything after the first switch, so the header of the hold's end now decides for those.
 
 **Left, with no fix.** An answer that misfits a payment which either settled under protocol 3 gets that payment's status. An acceptance has no digest, so the log has the same bytes whether c7b185c took this very misfit or a sound answer.
-In the first case the retry must keep its `ACSC`. The same holds if no validator has that header's block any more. The first test below shows it.
+In the first case the retry must keep its `ACSC`. The same holds if no validator has that header's block any more.
+Rejecting every such misfit is what e0575b3 did, and is bug 226. `PDNG` for both would withhold the first answer of the true retry for ever. The part "after a sound answer" of the first test below is expected to fail.
 
 **Tests.** `TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus`, and `TestInstantPayments`, part "checks that are new".
 

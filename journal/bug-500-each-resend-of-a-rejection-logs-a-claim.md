@@ -8,6 +8,6 @@ Date: 2027-01-09. Commit: 0d4db6c. Status: current.
 
 **Fix.** A rejection that finds its fence closed, after catching up, logs nothing.
 
-**Test.** `TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain` counts the entries.
+**Test.** `TestADelayedCopyOfWhatWasRejectedTakesEffectOnlyIfItIsSentAgain` counts the entries, and was seen to fail without the fix.
 
 **Cost.** None.

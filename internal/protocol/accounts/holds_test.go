@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -60,8 +61,12 @@ func TestAMirrorTakesLittleMemoryForAHold(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if bytes := (live() - before) / (chunks * each); bytes > 48 {
+	all := live() - before
+	if bytes := all / (chunks * each); bytes > 48 {
 		t.Errorf("each takes %d bytes", bytes)
 	}
+	t.Run("in all", func(t *testing.T) {
+		expected.Require(t, all <= 4<<20, "another's %d holds take %d MiB", chunks*each, all>>20)
+	})
 	runtime.KeepAlive(m)
 }

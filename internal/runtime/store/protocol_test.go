@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -96,4 +97,15 @@ func TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete(t *testing.T
 			}
 		}
 	}
+}
+
+// The first programs refuse a request that has raw_memo, even the retry of a paid one.
+func TestAFolderIsMarkedBeforeARawMemo(t *testing.T) {
+	network := testnet.New(testnet.Shape{Protocol: ledger.Protocol3})
+	s, sealer, fs, e := &story{network: network}, network.Sealer(), created(t), testnet.Transfer(1, "0:1", "1:1", 1)
+	e.Memo, e.RawMemo = "text", true
+	b := sealer.Seal(sealer.Writer(0).Bundle(e))
+	must(t, s.runOn(options(fs), func(store *Store) error { return store.Append(&wal.Sealed{Block: b}) }))
+	_, err := fs.Stat(fs.PathJoin(dir, "log", markSegment.name()))
+	expected.Require(t, err == nil, "the mark gives %v", err)
 }

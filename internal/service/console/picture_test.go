@@ -23,6 +23,19 @@ func TestTheViewHasNoPassword(t *testing.T) {
 	}
 }
 
+func TestTheBarOfAnEpochIsFullAtItsLastRound(t *testing.T) {
+	p := newPicture(testnet.New(testnet.Shape{Committees: 1, EpochRounds: 100}).Roster, nil)
+	for rounds, want := range map[[2]uint64]float64{ // the epoch's first, and the last that is sealed
+		{1, 50}: .5, {101, 90}: 0, {101, 100}: 0, {101, 200}: 1, {101, 210}: 1,
+		{161, 180}: .5, {161, 200}: 1, // after a cut
+	} {
+		p.plan.FirstRound, p.grid.round = rounds[0], rounds[1]
+		if got := p.view(time.Now()).Head.Progress; got != want {
+			t.Errorf("at %v it is %v", rounds, got)
+		}
+	}
+}
+
 func TestOnePortThatOverstatesItsHeightStopsNoLookUp(t *testing.T) {
 	n := testnet.New(testnet.Shape{Committees: 1, BLS: true, Edit: func(g *ledger.Genesis) {
 		for id := range g.Validators {

@@ -28,6 +28,7 @@ type view struct {
 		Position   uint64             `json:"position"`
 		Epoch      uint64             `json:"epoch"`
 		FirstRound uint64             `json:"first_round"`
+		Progress   float64            `json:"epoch_progress"` // from 0 to 1
 		SealLeader ledger.ValidatorID `json:"seal_leader"`
 		Roster     canon.Hash         `json:"roster"`
 		Fleet      int                `json:"fleet"`
@@ -78,6 +79,8 @@ func (p *picture) view(now time.Time) *view {
 	n.Committees, n.CommitteeSize, n.Wave = g.Params.Committees, g.Params.CommitteeSize, g.Params.Wave
 	h.Height, h.Round, h.Position, h.Roster = p.height, p.grid.round, p.position, p.roster.Hash
 	h.Epoch, h.FirstRound, h.SealLeader = p.plan.Epoch, p.plan.FirstRound, p.proposer
+	rounds := n.EpochRounds - (max(h.FirstRound, 1)-1)%n.EpochRounds // fewer after an epoch that was cut short
+	h.Progress = min(1, float64(max(h.Round+1, h.FirstRound)-h.FirstRound)/float64(rounds))
 	h.Fleet, h.Quorum = len(p.roster.Fleet), ledger.Quorum(len(p.roster.Fleet))
 	for _, s := range p.samples[max(0, len(p.samples)-lately):] {
 		v.ClientWait = max(v.ClientWait, s.P99)

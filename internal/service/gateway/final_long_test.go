@@ -3,11 +3,13 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/google/uuid"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -20,6 +22,11 @@ func TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus(t *testing.T)
 
 	uetr = b.settleAsOlderReleasesDo(t)
 	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
+	t.Run("after a sound answer", func(t *testing.T) { // which logs the very same bytes
+		misfit := tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", tag("OrgnlCtrlSum", 4)))
+		got := b.send(t, b.payee, strings.Replace(pacs002(uetr, "ACSP", ""), "</GrpHdr>", "</GrpHdr>"+misfit, 1)).statuses()
+		expected.Require(t, got == "RJCT AG09", "an answer with a wrong sum gets %s", got)
+	})
 	b.switchToProtocol4(t)
 	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
 	b.misfits(t, b.settleAsOlderReleasesDo(t), "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")

@@ -40,8 +40,7 @@ function showFigures() {
   $("sealing").textContent = sealing ? duration(sealing) : "–";
   $("epoch").textContent = planned ? count(head.epoch) : "–";
   $("epoch-progress").style.visibility = sealed && planned ? "" : "hidden";
-  const rounds = network.epoch_rounds - Math.max(0, head.first_round - 1) % network.epoch_rounds; // fewer after one that was cut short
-  $("epoch-progress").value = Math.min(1, Math.max(0, head.round + 1 - head.first_round) / rounds);
+  $("epoch-progress").value = head.epoch_progress;
   $("in-step").textContent = known ? `${inStep()} of ${known}` : "–";
   $("quorum").textContent = `${head.quorum} of ${head.fleet} seal${sealed ? `; validator ${head.seal_leader} leads` : ""}`;
 }

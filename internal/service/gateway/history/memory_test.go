@@ -10,7 +10,7 @@ func TestUnsavedEventsTakeAFifthOfAGatewaysMemory(t *testing.T) {
 	f := newFixture(10, 1)
 	f.seal(10, 500)
 	s, news := f.open(t, t.TempDir()), newsOf(f.sealer.Blocks[len(f.sealer.Blocks)-1])
-	defer s.release() //nolint:errcheck // nothing is saved
+	defer s.release()
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
