@@ -252,11 +252,14 @@ func (n *Network) EraseTrails() {
 		if err := stamp.Adopt(v.DataDir, v.ID); err != nil {
 			n.t.Fatal(err)
 		}
-		trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*")) // the pattern is valid
-		for _, file := range trails {
-			if err := os.Remove(file); err != nil {
-				n.t.Fatal(err)
-			}
+		if err := os.RemoveAll(n.trail(v.ID)); err != nil {
+			n.t.Fatal(err)
 		}
 	}
+}
+
+// trail returns the file, outside a validator's folder, in which it notes its votes.
+func (n *Network) trail(id ledger.ValidatorID) string {
+	network := n.Genesis.Hash()
+	return filepath.Join(filepath.Dir(n.Dir.ValidatorKey(id)), fmt.Sprintf("voted-%d-%x", id, network[:8]))
 }

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,9 +18,19 @@ func copyOf(t *testing.T, folder string) string {
 	return copied
 }
 
-func removeTrail(n *Network, v devnet.Validator) error {
-	trails, _ := filepath.Glob(filepath.Join(filepath.Dir(n.Dir.ValidatorKey(v.ID)), "voted-*"))
-	return os.Remove(trails[0])
+func removeTrail(n *Network, v devnet.Validator) error { return os.Remove(n.trail(v.ID)) }
+
+// awaitVotes waits until each validator has a block, and has noted a new vote after it. A quorum goes on without the slowest.
+func awaitVotes(n *Network) {
+	n.t.Helper()
+	for _, v := range n.Validators {
+		Eventually(n.t, "a voter with a block", func() bool { s := n.Status(v.ID); return s != nil && s.Voting && s.Height > 1 })
+		before, _ := os.ReadFile(n.trail(v.ID))
+		Eventually(n.t, "its next vote", func() bool {
+			now, _ := os.ReadFile(n.trail(v.ID))
+			return !bytes.Equal(now, before)
+		})
+	}
 }
 
 // Nobody runs mark-restored. Each case leaves the validators only one of their ways to tell.
@@ -42,14 +53,13 @@ func TestOldCopiesDoNotStartTheLogAgain(t *testing.T) {
 			t.Parallel()
 			n := Start(t, "--committees", "1", "--committee-size", "4", "--gateways", "0")
 			all, copies := n.Processes()[:len(n.Validators)], []string{}
+			awaitVotes(n)
 			n.Kill(all...)
 			for _, v := range n.Validators {
 				copies = append(copies, copyOf(t, v.DataDir))
 			}
 			n.Restart(all...)
-			for _, v := range n.Validators {
-				Eventually(t, "the end of a blackout", func() bool { s := n.Status(v.ID); return s != nil && s.Voting })
-			}
+			awaitVotes(n)
 			height := n.Status(0).Height
 			Eventually(t, "blocks that no copy has", func() bool { return n.Status(0).Height > height+3 })
 

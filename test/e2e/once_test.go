@@ -85,7 +85,7 @@ type echoes struct {
 	atOnce, later, held atomic.Int64
 }
 
-// echoer drives the client library's writer, and sends every third bundle again, to every validator.
+// echoer drives the client library's writer, and sends at least every third bundle again, to every validator.
 type echoer struct {
 	*echoes
 	fleet  []ledger.ValidatorID
@@ -96,6 +96,8 @@ type echoer struct {
 	calls   []chan writer.Answer // by request
 	seen    map[ledger.BundleID]bool
 	waiting []delayed[*ledger.Bundle]
+
+	cut, forNow, forLater int // transfers: in all bundles, and in those that were chosen to come again
 }
 
 func (e *echoes) connect(n *Network, p ledger.ProcessorID) committer {
@@ -171,11 +173,21 @@ func (w *echoer) echo(bundles []*ledger.Bundle) {
 		if w.seen[b.ID] {
 			continue
 		}
-		switch w.seen[b.ID] = true; len(w.seen) % 6 {
-		case 0:
+		w.seen[b.ID] = true
+		w.cut += int(b.Count)
+		// One bundle may hold all that waited for a slow start. If it misses its turn, a share is short for good.
+		chosen := func(turn int, share *int) bool {
+			if len(w.seen)%6 != turn && *share >= w.cut/7 {
+				return false
+			}
+			*share += int(b.Count)
+			return true
+		}
+		if chosen(0, &w.forNow) {
 			w.pool.Send(&wire.Submit{Bundles: []*ledger.Bundle{b}}, w.fleet...)
 			w.atOnce.Add(int64(b.Count))
-		case 3:
+		}
+		if chosen(3, &w.forLater) {
 			w.waiting = append(w.waiting, delayed[*ledger.Bundle]{b, w.writer.Progress().Epoch + 2})
 			w.held.Add(1)
 		}

@@ -83,6 +83,10 @@ func (c *changer) enact(submit []string, meanwhile func()) {
 		c.t.Fatalf("with one approval too few: %+v", short)
 	}
 	c.run(submit...).Must(c.t)
+	e2e.Eventually(c.t, "validator 0 to have the amendment", func() bool { // the gateway may have heard it from others
+		plan := c.plan()
+		return len(plan.Amendments)+len(plan.Pending) > before
+	})
 	meanwhile()
 	e2e.Eventually(c.t, "the amendment to come into force", func() bool { return len(c.plan().Amendments) > before })
 }
