@@ -92,7 +92,7 @@ func TestBadDisksUnderLoad(t *testing.T) {
 	checkServesTheLog(n, a)
 	if checkServesTheLog(n, b); logged(b, "restore_done") == 0 {
 		awaitLongLog(t, b)
-		wipeUntilItRestores(t, n, b)
+		wipeUntilItRestores(n, b)
 	}
 
 	t.Log("one has every file of its log damaged, and the other its checkpoints too")
@@ -177,7 +177,7 @@ func TestAWipedValidatorFetchesWhatItsArchivesLack(t *testing.T) {
 	awaitLongLog(t, v)
 	tr.finish()
 	v.Command = append(v.Command, "--set", "retention.archives=0,1", "--set", "retention.accept_risk_of_loss=true")
-	wipeUntilItRestores(t, n, v)
+	wipeUntilItRestores(n, v)
 }
 
 func awaitLongLog(t *testing.T, v *devnet.Validator) {
@@ -185,18 +185,13 @@ func awaitLongLog(t *testing.T, v *devnet.Validator) {
 	Eventually(t, "a log that is too long to replay", func() bool { return replicaStatus(v).Height > 200 })
 }
 
-// A replay may rightly finish before the restoration begins. It must give the whole log too, but does not count.
-func wipeUntilItRestores(t *testing.T, n *Network, v *devnet.Validator) {
-	t.Helper()
-	for range 4 {
-		n.Wipe(&v.Process)
+func wipeUntilItRestores(n *Network, v *devnet.Validator) {
+	n.t.Helper()
+	untilItRestores(n, v, func() {
 		n.Restart(&v.Process)
 		awaitWhole(n, v)
-		if checkServesTheLog(n, v); logged(v, "restore_done") > 0 {
-			return
-		}
-	}
-	t.Fatal("it replayed the log each time, which shows nothing")
+		checkServesTheLog(n, v)
+	})
 }
 
 // Two of seven may be faulty, so the log must outlive two archives.

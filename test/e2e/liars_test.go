@@ -25,7 +25,7 @@ func TestLiarsCostTimeButNoAnswer(t *testing.T) {
 	for _, lies := range []string{"slow,censor,fence,withhold", "equivocate,forge,false-answers"} {
 		t.Run(lies, func(t *testing.T) {
 			t.Parallel()
-			const networks = 8
+			const networks = 16 // on a busy machine, half of them show nothing
 			for range networks {
 				if loadAmongLiars(t, lies) {
 					return

@@ -51,8 +51,23 @@ func TestEmptyValidatorFetchesImportedProfiles(t *testing.T) {
 	t.Parallel()
 	Admit(t)
 	r := prepareRestore(t, t.TempDir(), restoreShape{processors: 3, profiled: 3, accounts: 10_000, epochRounds: 20})
-	r.fetch(Patience)
-	r.verify()
+	untilItRestores(r.Network, r.target, func() {
+		r.fetch(Patience)
+		r.verify()
+	})
+}
+
+// untilItRestores wipes a validator and calls refill, which starts and checks it, until it has restored a checkpoint.
+// A replay may rightly finish before the restoration begins. It must pass the checks too, but does not count.
+func untilItRestores(n *Network, v *devnet.Validator, refill func()) {
+	n.t.Helper()
+	for range 4 {
+		n.Wipe(&v.Process)
+		if refill(); logged(v, "restore_done") > 0 {
+			return
+		}
+	}
+	n.t.Fatal("it replayed the log each time, which shows nothing")
 }
 
 // BenchmarkRestore times one empty validator fetching the whole state from three others, all real
@@ -70,7 +85,10 @@ func BenchmarkRestore(b *testing.B) {
 	}
 	r := prepareRestore(b, sources, restoreShape{processors: 60, profiled: min(*restoreProfiled, 60), accounts: uint32(*restoreAccounts / 60), epochRounds: 300})
 	voting, profiles, complete, peak := r.fetch(time.Hour)
-	r.verify()
+	r.Kill(r.Processes()...)
+	if r.verify(); logged(r.target, "restore_done") == 0 {
+		b.Fatal("the validator did not restore a checkpoint")
+	}
 	noError(b, os.RemoveAll(r.target.DataDir))
 	size, plain := r.plainCopy()
 	for unit, value := range map[string]float64{
@@ -234,15 +252,11 @@ func (r *restoring) fetch(limit time.Duration) (voting, profiles, complete time.
 	}
 	r.End(syscall.SIGTERM, &r.target.Process)
 	complete = time.Since(began)
-	r.Kill(r.Processes()...)
 	return voting, profiles, complete, peakBytes << 10
 }
 
 // verify reads the target's disk back: every page's hash, and about 200 pages in full.
 func (r *restoring) verify() {
-	if log, _ := os.ReadFile(r.target.Log); !bytes.Contains(log, []byte("restore_done")) {
-		r.t.Fatal("the validator did not restore a checkpoint")
-	}
 	disk, err := store.Open(r.target.DataDir, store.Options{})
 	noError(r.t, err)
 	defer disk.Close()
