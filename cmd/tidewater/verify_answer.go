@@ -36,6 +36,7 @@ func readReceipts(path string) (*receiptsFile, error) {
 		err = json.Unmarshal(data, &answer, strict)
 	case err == nil && fields["blocks"] != nil:
 		err = json.Unmarshal(data, &answer.Shared, strict)
+		fields["shared"] = data
 	default:
 		r, err := parseReceipt(data)
 		return &receiptsFile{all: []*proof.Receipt{r}, stated: []*proof.Receipt{r}}, err
@@ -43,7 +44,18 @@ func readReceipts(path string) (*receiptsFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	if answer.Shared != nil && !isEncodingOf(answer.Shared, fields["shared"]) {
+		return nil, fmt.Errorf("%w: the shared receipts lack a field, or have one that must be left out", proof.ErrInvalid)
+	}
 	return receiptsOf(&answer)
+}
+
+// isEncodingOf leaves only layout and the order of fields free, as for a whole receipt.
+func isEncodingOf(shared *proof.Shared, text jsontext.Value) bool {
+	again, err := json.Marshal(shared)
+	given, err1 := jsontext.AppendFormat(nil, text, jsontext.ReorderRawObjects(true))
+	want, err2 := jsontext.AppendFormat(nil, again, jsontext.ReorderRawObjects(true))
+	return errors.Join(err, err1, err2) == nil && slices.Equal(given, want)
 }
 
 func receiptsOf(answer *api.Results) (f *receiptsFile, err error) {
