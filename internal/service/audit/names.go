@@ -95,6 +95,13 @@ func (o *Options) written() (names []string) {
 			names = append(names, ownerOf(resolve(export, maxLinks)))
 		}
 	}
+	for _, export := range o.Files.growing() {
+		if info, err := os.Stat(export); export != "" && (err != nil || info.Mode().IsRegular()) {
+			for n := 1; n <= maxCopies; n++ {
+				names = append(names, numbered(export, n), numbered(export, n)+draftSuffix)
+			}
+		}
+	}
 	if draft := draftOf(o.Files.Balances); draft != "" {
 		names = append(names, draft)
 	}
