@@ -15,17 +15,19 @@ D1a's run that fetched nothing was not traced. It depended on a manifest, which 
 
 **Cost.** A few more requests for a hole that cannot be filled. No format changes.
 
-**Where no hash leads.** Protocol 3 has no ancestry, and under protocol 4 several lost blocks can take the only hash of those just below. Only seals can prove such blocks.
+**Where no hash leads.** Protocol 3 has no ancestry, and under protocol 4 several lost blocks can take the only hash of those just below.
 
-| When to believe a seal | Verdict |
+| When to believe such a block | Verdict |
 |---|---|
-| At once | A validator that is cut off takes the forgeries of keys that have been retired meanwhile |
-| On the word of f+1 peers | With pruning, fewer may have the block |
-| **Once the log has gone on since it came, if it stands under the roster then in force** | Its signers' keys were still trusted when it came. `internal/protocol/catchup/sightings.go` |
+| On its seal, at once | A validator that is cut off takes the forgeries of keys that have been retired meanwhile |
+| On its seal, once the log has gone on, if that stands under the roster then in force | Built first. Seals do not tell two logs apart: after an accepted second log, one liar of four filled the hole from the first. And a true seal failed once its keys were replaced |
+| **On the word of f+1 peers, once the log has gone on, if they still have the keys with which they spoke** | One of them is honest, and holds only its own log. `internal/protocol/catchup/sightings.go` |
 
-`TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without this, and `TestASealIsJudgedByTheRosterThatWasInForceWhenItCame` offers the forgeries.
-It is slow. A model that tested it on real processes, with 7 of about 500 blocks lost, saw it take 195 s, and under protocol 3 it had not finished after 400 s.
-Seals do not tell two logs apart. So if the scheme has accepted a second log, a liar could fill such a stretch from the first.
+`TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without either of the last two. `TestALiarFillsNoHoleFromALogThatWasGivenUp` and `TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` failed with the second.
+A validator that still serves the first log's blocks counts as a liar here.
 
-**What remains** cannot be proved: a seal by keys that have since been replaced, or any seal while the log stands still, which is all that a validator that is cut off sees too.
-The last case of `TestABlockThatNobodyHasHoldsUpNoOthers` is expected to fail for that.
+The second rule was also slow, since it made one look for each sweep of the holes. With 7 of about 500 blocks lost, real processes took 195 s, and under protocol 3 had not finished after 400 s. A look now goes on above whatever it finds.
+
+**What remains** cannot be proved. While the log stands still, a validator sees just what one that is cut off among retired keys sees. And if at most f peers hold a block, they look just like liars with a log that was given up.
+That is a cost of the third rule: the blocks stay with those holders, and are not copied.
+The last case of `TestABlockThatNobodyHasHoldsUpNoOthers`, and `TestBlocksBelowALostOneComeFromTheirOnlyHolder`, are expected to fail.

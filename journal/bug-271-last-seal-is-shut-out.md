@@ -20,8 +20,12 @@ The handshake still fails, and the seal then counts as a client's would. Earlier
 
 On real processes with no gateway, the restored validators had the survivor's last block within 4 s, whether it was re-keyed, moved as well or had joined, and whether or not it had been restarted.
 
-**What is left.** It takes the guide's step with an anchor if the survivor has dropped the blocks since the backups, or if the amendments since are too long to show: 12 KiB from a survivor, or 32 KiB from a gateway.
+**A survivor that has dropped the blocks since.** Its refusals, its head and its checkpoint were not heard either. They now are, but a head only if a later roster has sealed it, since a level one counts towards resuming.
+A restoration also asks those who have joined by its head's roster. On real processes, the restored validators had not moved after 60 s. They now reach the survivor's last block in about 4 s, whether it was re-keyed, moved or had joined.
+If the dropped blocks are in no backup, only the balances come back, and a gateway that needs those blocks does not get ready.
 
-**Tests.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
+**What is left.** It takes the guide's step with an anchor if the amendments since are too long to show: 12 KiB from a survivor, or 32 KiB from a gateway.
+
+**Tests.** `TestAKeyThatIsNotYetInForceGivesOnlyWhatProvesItself`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
 
 **Cost.** A validator that is restarted too early with its new key looks silent to its peers, and not unreachable. One whose key is refused makes two handshakes for one.

@@ -484,3 +484,8 @@ The product's bound did grow by 16 MiB: 96 is the least that leaves a lone token
 
 `TestBadDisksUnderLoad` failed once, since its wiped validator replayed all 94 blocks before a restoration began. That validator must still pass every check, and is then wiped again until it has restored a checkpoint,
 as in `TestAWipedValidatorFetchesWhatItsArchivesLack`.
+
+## Blocks below lost ones
+
+`TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` replaces the test of which roster judges a seal, since [no seal is believed there any more](bug-107-blocks-below-a-lost-one.md). In both, all three peers forge while the validator is cut off.
+The former test had all three go on forging under their new keys, which is more liars than that roster allows. Now one does, and the others give nothing. It also requires that the true blocks come afterwards.

@@ -26,6 +26,7 @@ type pruner struct {
 	next    time.Time
 	settled uint64 // the oldest checkpoint's From, when an inquiry last allowed all that it could
 	below   uint64 // what has been allowed so far
+	told    uint64 // the oldest checkpoint's From, when the archives were last asked to no other end than telling them
 
 	oldest, target uint64 // of the inquiry under way
 	inquiries      []*inquiry
@@ -94,6 +95,10 @@ func (r *Replica) keepFrom() uint64 {
 
 func getHoldings(request uint64) wire.Message { return &wire.GetHoldings{Request: request} }
 
+func getBlock(height uint64) func(uint64) wire.Message {
+	return func(request uint64) wire.Message { return &wire.GetBlocks{Request: request, From: height, Count: 1} }
+}
+
 // holdings claims nothing above the newest checkpoint, before which the disk is known to be synced.
 func (r *Replica) holdings(to wire.Peer, request uint64) *wire.Holdings {
 	answer := &wire.Holdings{Request: request, Head: r.head, Amendments: r.books.Roster.Amendments}
@@ -119,7 +124,9 @@ func (p *pruner) step(r *Replica, now time.Time) {
 		params := r.books.Roster.Genesis.Params
 		epoch := max(time.Duration(params.EpochRounds)*params.Round, r.config.Timing.Resume)
 		p.next = now.Add(epoch/2 + time.Duration(r.random.Int64N(int64(epoch)))) // so that the fleet does not ask at once
-		p.begin(r)
+		if p.begin(r); p.inquiries == nil {
+			p.tell(r)
+		}
 	}
 	r.wake(p.next)
 }
@@ -143,6 +150,22 @@ func (p *pruner) begin(r *Replica) {
 	}
 }
 
+// tell asks what an inquiry would, and ignores the answers. Under protocol 3, only that lets an archive know that it is one, and
+// must keep its blocks whole once history is coded.
+func (p *pruner) tell(r *Replica) {
+	held := r.disk.Checkpoints()
+	if r.books.Roster.Protocol >= ledger.Protocol4 || len(held) == 0 || held[0].First == p.told || held[0].First == p.settled {
+		return
+	}
+	p.told = held[0].First
+	for _, archive := range r.config.Retention.Archives {
+		r.ask(archive, getHoldings)
+		for range Samples {
+			r.ask(archive, getBlock(1))
+		}
+	}
+}
+
 func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m wire.Message) {
 	i := slices.IndexFunc(p.inquiries, func(q *inquiry) bool { return q.archive == from && q.request == request })
 	if i < 0 {
@@ -163,7 +186,7 @@ func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m 
 	case q.through < p.below:
 	case q.shown < Samples:
 		q.sample = p.below + r.random.Uint64N(q.through-p.below+1)
-		q.request = r.ask(from, func(n uint64) wire.Message { return &wire.GetBlocks{Request: n, From: q.sample, Count: 1} })
+		q.request = r.ask(from, getBlock(q.sample))
 	default:
 		p.conclude(r)
 	}

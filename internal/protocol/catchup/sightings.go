@@ -1,35 +1,42 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// maxSightings is how many seals may wait to be believed.
+// maxSightings is how many headers may wait to be believed.
 const maxSightings = 16
 
-// sightings take a descent to the blocks below a lost one that no hash leads to. Only their seals can prove those, and a validator that is cut
-// off cannot know whose keys have been retired. So a seal is believed once the log has gone on since it came, if it stands under the roster that is then in force.
+// sightings take a descent to the blocks below a lost one that no hash leads to. A seal cannot prove those: it may be of retired keys,
+// or of a log that was given up. So more peers must give the block than may lie. A validator that is cut off cannot know whose keys
+// have been retired, so they count only once the log has gone on, and if they then still have the keys with which they spoke.
 type sightings struct {
 	wanted Span    // the next step looks there, unless it is zero
 	tasks  []*task // of the last look
+	above  Span    // what that has left above the highest block that it found, or zero
 	seen   []sighting
 }
 
 type sighting struct {
-	proof.Sealed
-	head uint64    // the log's height when it came
-	at   time.Time // zero until the next step
+	proof.Mark
+	givers []ledger.ValidatorID
+	roster *ledger.Roster // in force when they were asked
+	head   uint64         // the log's height when it came
+	at     time.Time      // zero until the next step
 }
 
 // highest returns the highest header of a span that can be believed. If there is none, it looks above those that wait.
-func (s *sightings) highest(r *Replica, span Span) (best *proof.Header) {
+func (s *sightings) highest(r *Replica, span Span) (best *proof.Mark) {
 	unseen := span
 	s.seen = slices.DeleteFunc(s.seen, func(seen sighting) bool {
-		h := &seen.Header
+		h := &seen.Mark
 		if h.Height < span.First || h.Height > span.Last {
 			return false
 		}
@@ -37,7 +44,7 @@ func (s *sightings) highest(r *Replica, span Span) (best *proof.Header) {
 			unseen.First = max(unseen.First, h.Height+1)
 			return false
 		}
-		if believable(r, &seen.Sealed) && (best == nil || h.Height > best.Height) {
+		if seen.convinces(r.books.Roster) && (best == nil || h.Height > best.Height) {
 			best = h
 		}
 		return true
@@ -48,31 +55,55 @@ func (s *sightings) highest(r *Replica, span Span) (best *proof.Header) {
 	return best
 }
 
-func believable(r *Replica, s *proof.Sealed) bool {
-	return s.StandsUnder(r.books.Roster) && !chain.PlaceOf(&r.head.Header).Excludes(&s.Header)
+// convinces reports whether one of the givers must be honest, by a roster's bound on liars.
+func (s *sighting) convinces(roster *ledger.Roster) bool {
+	kept := slices.DeleteFunc(slices.Clone(s.givers), func(id ledger.ValidatorID) bool { return !roster.Has(id) || !roster.Keeps(s.roster, id) })
+	return len(kept) > ledger.Faults(len(roster.Fleet))
 }
 
-// step asks for both ends of the span, and a block between. Nothing says how many are lost.
+// step asks for both ends of the span, and a block between. Nothing says how many are lost, so it goes on above any that it finds.
 func (s *sightings) step(r *Replica, now time.Time, f *fetcher) {
 	for i := range s.seen {
 		if s.seen[i].at.IsZero() {
 			s.seen[i].at = now
 		}
 	}
-	span := s.wanted
+	span := cmp.Or(s.above, s.wanted)
 	if span == (Span{}) || slices.ContainsFunc(s.tasks, func(t *task) bool { return !t.done }) {
 		return
 	}
-	s.wanted, s.tasks = Span{}, nil
+	if s.above, s.tasks = (Span{}), nil; span == s.wanted {
+		s.wanted = Span{}
+	} else if span.First > span.Last {
+		return
+	}
 	for _, height := range slices.Compact([]uint64{span.Last, span.First + r.random.Uint64N(span.Last-span.First+1), span.First}) {
-		s.tasks = append(s.tasks, blocksTask(Span{height, height}, func(b *proof.Block) error {
-			f.cost += max(BlockSize(b), blockToll)
-			err := r.verify(b)
-			if err == nil && believable(r, &b.Sealed) {
-				s.seen = append(s.seen[max(0, len(s.seen)+1-maxSightings):], sighting{Sealed: b.Sealed, head: r.height()})
-			}
-			return err
-		}))
+		s.tasks = append(s.tasks, s.poll(r, f, height, span.Last))
 		f.add(s.tasks[len(s.tasks)-1])
+	}
+}
+
+// poll asks one peer after another for a block, until enough have given the same.
+func (s *sightings) poll(r *Replica, f *fetcher, height, last uint64) *task {
+	givers, roster := map[canon.Hash][]ledger.ValidatorID{}, r.books.Roster
+	return &task{
+		polled:  map[ledger.ValidatorID]bool{},
+		request: getBlock(height),
+		accept: func(m wire.Message) (bool, error) {
+			answer, ok := m.(*wire.Blocks)
+			if !ok || len(answer.Blocks) != 1 || answer.Blocks[0].Header.Height != height {
+				return false, errUseless
+			}
+			f.cost += max(BlockSize(answer.Blocks[0]), namedBlockToll)
+			mark := answer.Blocks[0].Header.Mark()
+			givers[mark.Header] = append(givers[mark.Header], f.answering.id)
+			seen := sighting{Mark: mark, givers: givers[mark.Header], roster: roster, head: r.height()}
+			if !seen.convinces(roster) {
+				return false, nil
+			}
+			s.seen = append(s.seen[max(0, len(s.seen)+1-maxSightings):], seen)
+			s.above = Span{max(s.above.First, height+1), last}
+			return true, nil
+		},
 	}
 }

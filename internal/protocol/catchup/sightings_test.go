@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -49,8 +50,51 @@ func TestSealsLeadPastLostBlocksWhileTheLogGoesOn(t *testing.T) {
 	}
 }
 
+// giving is the conduct of peers that withhold a block, and give another log's below it.
+func giving(other *testnet.Sealer, withheld uint64) conduct {
+	return func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if m, ok := answer.(*wire.Blocks); ok {
+			for i, b := range m.Blocks {
+				if b.Header.Height < withheld {
+					m.Blocks[i] = other.Blocks[b.Header.Height-1]
+				}
+			}
+		}
+		return lacking(catchup.Span{First: withheld, Last: withheld})(peer, request, answer)
+	}
+}
+
+// only gives validator 1 a conduct of its own.
+func only(first, others conduct) conduct {
+	return func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if peer == 1 {
+			return first(peer, request, answer)
+		}
+		return others(peer, request, answer)
+	}
+}
+
+// The scheme has given up the other log, whose seals are as true as this one's.
+func TestALiarFillsNoHoleFromALogThatWasGivenUp(t *testing.T) {
+	lost := catchup.Span{First: 23, Last: 40}
+	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.LatestProtocol} {
+		w, sealer, givenUp := twoLogs(t, protocol)
+		w.conduct = only(giving(givenUp, lost.Last), lacking(lost))
+		w.goOn(sealer, 30*time.Minute)
+		w.settlesOn(lost)
+	}
+}
+
+func TestBlocksBelowALostOneComeFromTheirOnlyHolder(t *testing.T) {
+	w, sealer, _ := twoLogs(t, ledger.Protocol3)
+	lost := catchup.Span{First: 37, Last: 37}
+	w.conduct = only(lacking(lost), lacking(catchup.Span{First: 1, Last: lost.Last}))
+	w.goOn(sealer, 10*time.Minute)
+	expected.Require(t, w.disk.Holes()[0] == lost, "it has the holes %v", w.disk.Holes())
+}
+
 // The forgeries come while the validator is cut off, and has not heard that their keys have been replaced.
-func TestASealIsJudgedByTheRosterThatWasInForceWhenItCame(t *testing.T) {
+func TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce(t *testing.T) {
 	w, sealer, thieves := twoLogs(t, ledger.Protocol3)
 	var amendment ledger.Amendment
 	for id := ledger.ValidatorID(1); id < 4; id++ {
@@ -63,16 +107,16 @@ func TestASealIsJudgedByTheRosterThatWasInForceWhenItCame(t *testing.T) {
 	}
 	lost := catchup.Span{First: 37, Last: 37}
 	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
-		if m, ok := answer.(*wire.Blocks); ok {
-			for i, b := range m.Blocks {
-				if b.Header.Height < lost.First {
-					m.Blocks[i] = thieves.Blocks[b.Header.Height-1]
-				}
-			}
+		if !w.core().state.Roster().Keeps(w.Roster, peer) && peer != 1 { // the thieves cannot speak under its new key
+			return lacking(catchup.Span{First: 1, Last: lost.Last})(peer, request, answer)
 		}
-		return lacking(lost)(peer, request, answer)
+		return giving(thieves, lost.Last)(peer, request, answer)
 	}
 	w.pass(10 * time.Minute)
 	w.goOn(sealer, 10*time.Minute)
 	w.settlesOn(catchup.Span{First: 1, Last: lost.Last})
+
+	w.conduct = lacking(lost) // the true blocks were sealed with the former keys too
+	w.goOn(sealer, 10*time.Minute)
+	w.settlesOn(lost)
 }

@@ -59,6 +59,15 @@ func newSources(r *Replica) *sources {
 	return s
 }
 
+// include puts further peers after those that it has.
+func (s *sources) include(fleet []ledger.ValidatorID, self ledger.ValidatorID) {
+	for _, id := range fleet {
+		if id != self && !slices.ContainsFunc(s.all, func(peer source) bool { return peer.id == id }) {
+			s.all = append(s.all, source{id: id})
+		}
+	}
+}
+
 // expected is how long a source should take over one more request. Another region must be three times
 // as quick to be worth its bandwidth.
 func (s *sources) expected(peer *source) time.Duration {
@@ -105,6 +114,19 @@ func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
 		if best.busy, best.asked = best.busy+1, now; explore {
 			s.explored = now
 		}
+	}
+	return best
+}
+
+// poll takes the best source that has not been asked, or returns nil.
+func (s *sources) poll(asked map[ledger.ValidatorID]bool) (best *source) {
+	for i := range s.all {
+		if peer := &s.all[i]; !asked[peer.id] && (best == nil || s.expected(peer) < s.expected(best)) {
+			best = peer
+		}
+	}
+	if best != nil {
+		best.busy, asked[best.id] = best.busy+1, true
 	}
 	return best
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Validator 1 alone has the block that brings its new key into force.
-func TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse(t *testing.T) {
+func TestAKeyThatIsNotYetInForceGivesOnlyWhatProvesItself(t *testing.T) {
 	t.Run("logged", func(t *testing.T) { testSuccessor(t, true) })
 	t.Run("shown by a client", func(t *testing.T) { testSuccessor(t, false) })
 }
@@ -38,6 +38,17 @@ func testSuccessor(t *testing.T, logged bool) {
 	must(t, ahead.Stream(t.Context(), wire.ToValidator(0), &wire.Blocks{Request: 7}))
 	if got := heard.next(); wire.Name(got.message) != "Blocks" {
 		t.Errorf("before its key was in force, it was heard to say %+v", got)
+	}
+	level := sealer.State.Head()
+	for sealer.State.Head().Header.Roster == f.Roster.Hash {
+		sealer.Seal()
+	}
+	ahead.Send(to(0, &wire.Status{Head: level}))
+	for _, m := range []wire.Message{&wire.Refusal{Reason: wire.Gone}, &wire.Status{Head: sealer.State.Head()}, new(wire.Chunk)} {
+		ahead.Send(to(0, m))
+		if got := heard.next(); wire.Name(got.message) != wire.Name(m) {
+			t.Errorf("on the way to its checkpoint, it was heard to say %+v in place of %T", got, m)
+		}
 	}
 
 	behind.SetBooks(ledger.NewBooks(&next))
