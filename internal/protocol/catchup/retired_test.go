@@ -319,7 +319,7 @@ func TestFalseBlocksBelowATrueCheckpointStopTheValidator(t *testing.T) {
 		w.peers, _ = truth.disk(t, truth.top())
 		w.core().out.Ahead, w.mayStop = w.verified(truth.top()), true
 		w.until("a stop", time.Minute, func() bool { return w.fatal != nil })
-		if !strings.Contains(w.fatal.Error(), fmt.Sprintf("differ at block %d,", taken)) {
+		if !strings.Contains(w.fatal.Error(), fmt.Sprintf("differ at block %d:", taken)) {
 			t.Errorf("after %d false blocks it ended with %v", taken, w.fatal)
 		}
 	}
