@@ -8,8 +8,9 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
 **Fix.** The key stays as it was, and the transaction also claims the key of a copy without the space. A copy that meets such a claim is compared with the end of that chain. References, and the identifiers that answers quote, are compared without space.
 Trimming the key was not chosen: a gateway of e0575b3 would then pay the very same bytes again.
+The first fix left out a `TxId` beside a UETR. That now has both claims too, inquiries and recalls look for both, and a padded `NOTPROVIDED` there claims nothing.
 
-**Tests.** `TestSpaceAroundAnIdentifierPaysNothingTwice` and `TestACopyThatHasGainedMuchSpaceIsStillIdentified` fail without the fix.
+**Tests.** `TestATxIDBesideAUETRIsTheSameWithAnySpace`, `TestSpaceAroundAnIdentifierPaysNothingTwice` and `TestACopyThatHasGainedMuchSpaceIsStillIdentified` fail without the fix.
 
 **Cost.** One claim for each such transaction. Two transactions can no longer have identifiers that differ only in space.
 What e0575b3 logged has no such claim, and is recognised only with the same space, as its guide said.

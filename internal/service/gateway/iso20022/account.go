@@ -64,6 +64,8 @@ func accountOf(n node) (account ledger.Account, ours bool) {
 	return account, true
 }
 
+const paddedAccount = "give an account of the ledger without space around it"
+
 // meantBy is accountOf for a text that may have space around it. Earlier releases took that for an account which a bank keeps itself.
 func meantBy(n node) (account ledger.Account, ours bool) {
 	if account, ours = accountOf(n); ours {
@@ -138,8 +140,8 @@ func (r *reader) checkAccounts(transaction node, t *Transaction) {
 	for _, name := range []string{"DbtrAcct", "DbtrAgtAcct", "CdtrAgtAcct", "CdtrAcct"} {
 		n := transaction.at(name)
 		_, ours := accountOf(n)
-		if meant, is := meantBy(n); is && !ours {
-			n.rejectf(WrongAccount, "this has space around it; give just %s if that is meant", meant)
+		if _, meant := meantBy(n); meant && !ours {
+			n.rejectf(WrongAccount, paddedAccount)
 		}
 		if ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
 			n.at("Ccy").rejectf(wrongCurrency, "this account is in %s", r.Currency.Code)

@@ -191,7 +191,11 @@ func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
 		return nil, fault
 	}
 	for i := range r.Transactions {
-		if t := &r.Transactions[i]; t.Fault == nil && t.Entry.Deadline == Void && !t.Imminent {
+		t := &r.Transactions[i]
+		if t.Fault != nil && t.Fault.Reason == paddedAccount { // e0575b3 may have paid it, and its correction would be paid again
+			t.Fault = nil
+		}
+		if t.Fault == nil && t.Entry.Deadline == Void && !t.Imminent {
 			t.Fault = &Fault{wrongDate, "ReqdExctnDt", "the ledger settles at once, so pay this file when that has come"}
 		}
 	}

@@ -1,6 +1,10 @@
 package iso20022
 
-import "github.com/tidewater-ledger/tidewater/ledger"
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 // readInquiry takes a status inquiry. Any fault refuses it whole, since a rejection would read as that of the payment.
 func (r *reader) readInquiry(document node) {
@@ -33,12 +37,13 @@ func (o *Original) requireName(n node) {
 	}
 }
 
-// Claim returns the key that follows from the payment's TxId, as Transaction has it. It is zero if none is given.
-func (o *Original) Claim() ledger.Key {
+// Claims returns the keys that follow from the payment's TxId, if that is given: with any space around it, and without.
+func (o *Original) Claims() []ledger.Key {
 	if o.transaction == "" {
-		return ledger.Key{}
+		return nil
 	}
-	return (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)("")
+	key := (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)
+	return slices.Compact([]ledger.Key{key(""), key(xmlSpace)})
 }
 
 // NotLogged answers an inquiry that finds no payment. It is not final, since the payment may be on its way through any gateway.

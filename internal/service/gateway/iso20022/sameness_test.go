@@ -143,6 +143,9 @@ func TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid(t *testing.
 		if got := m.Transactions[0]; got.Fault == nil || !got.Identified || got.CommonKey() != sound.Entry.Key || got.Debtor != sound.Debtor {
 			t.Errorf("with the agent %q, it is %+v", agent, got)
 		}
+		if file, _ := routing.ReadFile([]byte(padded), now); file.Transactions[0].Fault != nil {
+			t.Errorf("with the agent %q, a file is refused before the log is asked", agent)
+		}
 	}
 }
 

@@ -85,10 +85,14 @@ func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso2002
 	var doubt error
 	if o.Key == (ledger.Key{}) {
 		n, err := s.naming(ctx)
-		if err != nil || o.Claim() == (ledger.Key{}) {
+		if err != nil || len(o.Claims()) == 0 {
 			return nil, err
 		}
-		if wanted = n.spellings(o.Claim()); len(n.lost) > 0 && len(o.Positions) == 0 {
+		wanted = nil
+		for _, plain := range o.Claims() {
+			wanted = append(wanted, n.spellings(plain)...)
+		}
+		if len(n.lost) > 0 && len(o.Positions) == 0 {
 			doubt = errLostName
 		}
 	}
@@ -101,8 +105,8 @@ func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso2002
 			return nil, client.ErrPending
 		}
 		entry, err := s.sentAt(ctx, result.Position)
-		if entry != nil && entry.Kind == ledger.Claim && key != o.Key { // it stands just before its payment
-			return s.sentAt(ctx, result.Position+1)
+		for entry != nil && entry.Kind == ledger.Claim && entry.Linked && key != o.Key { // its payment ends the chain
+			entry, err = s.sentAt(ctx, entry.Position+1)
 		}
 		return entry, err
 	}

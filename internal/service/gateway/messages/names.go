@@ -69,7 +69,8 @@ func (n *naming) spellings(plain ledger.Key) []ledger.Key {
 
 // names are the keys of one transaction.
 type names struct {
-	key, claim ledger.Key   // as in the transaction
+	key        ledger.Key
+	claims     []ledger.Key // its Unpadded and its Claim, if it has them; e0575b3 looks for the latter just before the payment
 	former     []ledger.Key // of whichever of those are derived
 	mark       ledger.Key   // zero if it needs none
 	lostMarks  []ledger.Key
@@ -78,23 +79,26 @@ type names struct {
 }
 
 func (n *naming) of(t *iso20022.Transaction) names {
-	m := names{key: t.Entry.Key, claim: t.Claim, rejections: n.rejections(t)}
-	derived := &m.claim
-	if t.Derived {
-		derived = &m.key
+	m := names{key: t.Entry.Key, rejections: n.rejections(t)}
+	spell := func(plain ledger.Key) ledger.Key {
+		all := n.spellings(plain)
+		m.former = append(m.former, all[1:]...)
+		return all[0]
 	}
-	plain := *derived
+	plain := t.Claim
+	if t.Derived {
+		plain, m.key = t.Entry.Key, spell(t.Entry.Key)
+	}
+	for _, claim := range []ledger.Key{t.Unpadded, t.Claim} {
+		if claim == (ledger.Key{}) {
+			continue
+		}
+		if claim = spell(claim); claim != m.key {
+			m.claims = append(m.claims, claim)
+		}
+	}
 	if len(n.secrets) == 0 || plain == (ledger.Key{}) {
 		return m
-	}
-	all := n.spellings(plain)
-	*derived, m.former = all[0], all[1:]
-	if t.Derived && m.claim != (ledger.Key{}) {
-		all = n.spellings(m.claim)
-		m.claim, m.former = all[0], append(m.former, all[1:]...)
-	}
-	if m.claim == m.key {
-		m.claim = ledger.Key{}
 	}
 	e := t.Entry
 	if t.FromRouted { // a copy has the same mark under any directory
@@ -125,11 +129,7 @@ func (m *names) others() []ledger.Key {
 
 // all returns every key under which the log may have decided on the transaction.
 func (m *names) all() []ledger.Key {
-	all := append([]ledger.Key{m.key}, m.others()...)
-	if m.claim != (ledger.Key{}) {
-		all = append(all, m.claim)
-	}
-	return all
+	return slices.Concat([]ledger.Key{m.key}, m.others(), m.claims)
 }
 
 // outcome is what the log has under a transaction's names. It is zero if that is not known.
@@ -164,7 +164,7 @@ func (m *names) outcomeOf(t *iso20022.Transaction, r client.Result) outcome {
 
 // appendChain adds the entries that take all of a transaction's keys or none.
 func (s *Service) appendChain(entries []ledger.Entry, t *iso20022.Transaction, m *names, era ledger.Era) []ledger.Entry {
-	for _, key := range []ledger.Key{m.mark, m.claim} {
+	for _, key := range append([]ledger.Key{m.mark}, m.claims...) {
 		if key != (ledger.Key{}) {
 			entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: key, Linked: true})
 		}
@@ -211,7 +211,7 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	var again []int
 	for k, i := range indexes {
 		claims, own := results[ends[k]:ends[k+1]-1], results[ends[k+1]-1]
-		claimed := slices.IndexFunc(claims, func(r client.Result) bool { return r.Key == named[k].claim && r.Position != 0 })
+		claimed := slices.IndexFunc(claims, func(r client.Result) bool { return slices.Contains(named[k].claims, r.Key) && r.Position != 0 })
 		if barred := own.Status == client.Conflict && own.Position == 0; barred && claimed < 0 {
 			again = append(again, i)
 			continue
