@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -196,8 +197,12 @@ func (c *receiveCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	if d.Message == nil {
-		return fmt.Errorf("no payment came within %v", c.Wait)
+	if d.Message == nil { // the former cursor would fall behind a horizon
+		none := fmt.Errorf("no payment came within %v; go on from %s", c.Wait, d.Cursor)
+		if out.JSON {
+			return errors.Join(none, out.print(map[string]any{"error": none.Error(), "cursor": d.Cursor}, ""))
+		}
+		return none
 	}
 	shown, text := map[string]any{"position": d.Position, "document": string(d.Message)}, string(d.Message)
 	if c.Cursor != nil {
