@@ -55,7 +55,9 @@ func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
 func TestATxIDBesideAUETRIsTheSameWithAnySpace(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t)
-	payment := func(id string) string { return pacs008(credit(1, tag("TxId", id)+tag("UETR", uuid.NewString()), "1", "")) }
+	payment := func(id string) string {
+		return pacs008(credit(1, tag("TxId", id)+tag("UETR", uuid.NewString()), "1", ""))
+	}
 	for first, other := range map[string]string{"A ": "A", "B": "B "} {
 		position := b.begin(t, b.payer, payment(first))
 		want(t, "the inquiry", b.begin(t, b.payer, pacs028(t, tag("OrgnlTxId", other))), position)
