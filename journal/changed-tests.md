@@ -489,3 +489,16 @@ as in `TestAWipedValidatorFetchesWhatItsArchivesLack`.
 
 `TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` replaces the test of which roster judges a seal, since [no seal is believed there any more](bug-107-blocks-below-a-lost-one.md). In both, all three peers forge while the validator is cut off.
 The former test had all three go on forging under their new keys, which is more liars than that roster allows. Now one does, and the others give nothing. It also requires that the true blocks come afterwards.
+
+## A fourth reading
+
+Another model, which wrote none of these changes, read them.
+
+| Test | Verdict |
+|---|---|
+| `TestAnAnswerOpensAFenceOnlyForItsOwnPayment` | Stricter about final answers than the expected failure that compared the names of fences. That one also demanded that the other payment's answer meets no fence. It still does, and gets `PDNG` once, which is now allowed |
+| `TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` | Stricter within the fault model. **Less strict** beyond it: three liars of four, with keys that are in force, could now fill the hole |
+| `TestEmptyValidatorFetchesImportedProfiles`, `TestBadDisksUnderLoad` | As strict. Every try must pass every check, and one of four must restore |
+| `TestLiarsCostTimeButNoAnswer` | As strict. Each network is judged as before, and only the number of tries for one in which liars get to act has grown |
+| `TestOldCopiesDoNotStartTheLogAgain`, and the operators' amendments | As strict. They only wait for what they had assumed |
+| The echoes of bundles | Stricter: at least as many are sent again |
