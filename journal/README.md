@@ -543,3 +543,18 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [580: a kill at the end of a rotation left the replaced key on disk](bug-580-a-kill-left-the-replaced-key.md)
 - [545: a lost rotation hides a second log from its gateway](bug-545-a-lost-rotation-hides-a-second-log.md)
 - [562: a joiner is seated while it must still abstain (open)](bug-562-a-joiner-is-seated-while-it-abstains.md)
+- [600: a committee's past outage kept every deadline long](bug-600-a-past-outage-kept-deadlines-long.md)
+- [601: an ordinary start could cut the first epoch short](bug-601-a-start-cut-the-first-epoch-short.md)
+- [630: two standbys of the black-box check could draw one port](bug-630-two-standbys-drew-one-port.md)
+- [650: some rejections that came of a header had no fence](bug-650-faults-of-a-header-had-no-fence.md)
+- [651: a webhook with a new URL lost its cursor in a new container](bug-651-webhook-lost-its-cursor-in-a-new-container.md)
+- [652: a deleted anchor stayed away for up to an hour](bug-652-a-deleted-anchor-stayed-away.md)
+- [653: a message was paid again once its identifiers were trimmed](bug-653-space-around-an-identifier-paid-twice.md)
+- [654: an account with a space after it debited the bank instead](bug-654-a-padded-account-debited-the-bank.md)
+- [655: the console's search never left its first page](bug-655-the-consoles-search-never-left-its-page.md)
+- [656: `pay` gave a slow bank its neighbour's pace](bug-656-a-second-bank-was-not-paced.md)
+- [657: a file's day went back while it was being paid](bug-657-a-files-day-went-back.md)
+- [658: a large file took a gateway past its memory](bug-658-a-large-file-took-a-gateway-past-its-memory.md)
+- [680: an archive that nobody had asked dropped its blocks after the switch](bug-680-an-archive-that-nobody-asked.md)
+- [681: an audit deleted a file that had the name of an export's copy](bug-681-an-audit-deleted-its-input.md)
+- [682: verify took shared receipts in several encodings](bug-682-shared-receipts-had-several-encodings.md)

@@ -14,20 +14,21 @@ import (
 var stranger = wire.Peer{Role: wire.Auditor, ID: math.MaxUint16}
 
 func (n *node) introduced(m *wire.Status) *proof.Sealed {
-	if !n.feed.latest().current {
+	rival := n.rivalOf(m)
+	if rival != nil || !n.feed.latest().current {
 		n.inbox.put(input{from: stranger, message: m, size: len(wire.Append(nil, m))})
 	}
-	return n.rivalOf(m)
+	return rival
 }
 
-// rivalOf returns a seal of this log that contradicts a stranger's, or nil. So only the holder of a true seal of another log learns anything.
+// rivalOf returns a seal of this log that contradicts a stranger's, or nil. So only the holder of a seal of another log learns anything.
 func (n *node) rivalOf(m *wire.Status) (rival *proof.Sealed) {
 	h := n.feed.latest()
-	roster := h.books.Roster
-	if m.Head.StandsUnder(roster) {
-		roster = chain.RosterOf(roster, &m.Head.Header)
+	shared := h.books.Pending.Former(m.Head.Header.Roster)
+	for i := len(m.Amendments) - 1; shared == nil && i >= 0; i-- {
+		shared = h.books.Pending.Former(m.Amendments[i].Previous)
 	}
-	if chain.SealerFrom(keys.BLS, roster, m.Head, m.Amendments) == nil {
+	if shared == nil || chain.SealerFrom(keys.BLS, shared, m.Head, m.Amendments) == nil {
 		return nil
 	}
 	shown := chain.PlaceOf(&m.Head.Header)

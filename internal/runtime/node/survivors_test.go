@@ -14,11 +14,11 @@ import (
 )
 
 // refused dials under an unknown key until the test ends. The channel has nil before each showing of the seal, and any answer after it.
-func (f *fixture) refused(t *testing.T, seal *proof.Sealed) <-chan *proof.Sealed {
+func (f *fixture) refused(t *testing.T, seal *proof.Sealed, amendments ...*ledger.Amendment) <-chan *proof.Sealed {
 	events := make(chan *proof.Sealed, 1024)
 	pool := mesh.NewPool(mesh.PoolOptions{
 		Roster: f.Roster, Key: keys.Generate(),
-		Head:         func() *wire.Status { events <- nil; return &wire.Status{Head: seal} },
+		Head:         func() *wire.Status { events <- nil; return &wire.Status{Head: seal, Amendments: amendments} },
 		Contradicted: func(rival *proof.Sealed) { events <- rival },
 	})
 	t.Cleanup(pool.Close)
@@ -74,6 +74,36 @@ func TestARefusedClientsSealReachesAValidatorThatMayBeBehind(t *testing.T) {
 	f.refused(t, seal)
 	got := await(t, f.received)
 	if m, ok := got.message.(*wire.Status); !ok || got.from.Role == wire.Validator || m.Head.Header.Hash() != seal.Header.Hash() {
+		t.Errorf("the protocol was given %+v", got)
+	}
+}
+
+// One that has resumed by itself must stop. Each log has an amendment that the other lacks.
+func TestAContradictionReachesBothSidesWhateverTheirAmendments(t *testing.T) {
+	f := startEdited(t, Options{}, 0, nil, testnet.Shape{BLS: true})
+	f.current.Store(true)
+	suspension := func(p ledger.ProcessorID) ledger.Entry {
+		return f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: p, Suspended: true}}})
+	}
+	lost := f.Sealer()
+	lost.Seal(lost.Writer(0).Bundle(suspension(1)))
+	for lost.State.Head().Header.Roster == f.Roster.Hash {
+		lost.Commit(testnet.Content{Rounds: 1000})
+	}
+	w := f.Writer(0, 1)
+	f.commit(testnet.Content{Bundles: []*ledger.Bundle{w.Swap}})
+	f.commit(testnet.Content{Bundles: []*ledger.Bundle{w.Bundle(suspension(0))}})
+	for f.sealer.State.Head().Header.Roster == f.Roster.Hash {
+		f.commit(testnet.Content{Rounds: 1000})
+	}
+
+	events := f.refused(t, lost.State.Head(), lost.State.Roster().Amendments...)
+	for shown := 0; await(t, events) == nil; shown++ {
+		if shown == 12 {
+			t.Fatal("the client gets no answer")
+		}
+	}
+	if got, ok := await(t, f.received).message.(*wire.Status); !ok || got.Head.Header.Hash() != lost.State.HeadHash() {
 		t.Errorf("the protocol was given %+v", got)
 	}
 }
