@@ -558,3 +558,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [680: an archive that nobody had asked dropped its blocks after the switch](bug-680-an-archive-that-nobody-asked.md)
 - [681: an audit deleted a file that had the name of an export's copy](bug-681-an-audit-deleted-its-input.md)
 - [682: verify took shared receipts in several encodings](bug-682-shared-receipts-had-several-encodings.md)
+- [659: a payee that polled with `receive` fell behind the horizon](bug-659-receive-fell-behind-the-horizon.md)
