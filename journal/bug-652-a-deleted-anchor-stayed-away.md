@@ -1,13 +1,12 @@
-# 652: a deleted anchor stayed away for up to an hour
+# 652: a deleted anchor stays away for up to an hour
 
 Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
-**Found by** a model that emptied a running gateway's folder. Its other files came back, and `roster.json` did not. If `--roster-file` could not be written, the next start might have needed an anchor from the operator.
+**Found by** a model that emptied a running gateway's folder. Its other files came back, and `roster.json` did not.
 
-**Cause.** The file was written only when the trust had moved on from what had last been saved.
+**Cause.** The file is written at a start, and when the trust has moved on from what was last saved.
 
-**Fix.** Every program that keeps an anchor looks for the file once in 10 s, and writes one that is gone.
+**Tried,** on the branch tried-652-write-a-deleted-anchor-again: every program looked for its anchor once in 10 s, and wrote one that was gone.
+A model that tested this found that it undid a step of recovery. An operator moved the anchors of a restored fleet aside, and restarted it 25 s later. All four had come back with the lost amendment, and the log stayed stopped.
 
-**Test.** `TestAnAnchorThatIsDeletedIsWrittenAgain`, which failed without the fix.
-
-**Cost.** None.
+**Undone.** A program cannot tell that step from a loss, and the loss does less harm: a gateway keeps its anchor in `--roster-file` too, just so that it outlives the folder.

@@ -124,10 +124,8 @@ func setAhead(path string, held proof.Trust) (moved bool, err error) {
 	return true, Write(aheadOf(path), held)
 }
 
-const (
-	retryAfter = time.Minute // a file could not be written
-	lookEvery  = 10 * time.Second
-)
+// retryAfter is the pause after a file could not be written.
+const retryAfter = time.Minute
 
 // Keeper renews one file for a running program. It does nothing if it has no path.
 type Keeper struct {
@@ -135,28 +133,17 @@ type Keeper struct {
 	Log  *slog.Logger
 
 	saved    proof.Trust
-	seenAt   time.Time
 	failedAt time.Time // zero unless the last write failed
 }
 
-// isGone looks for the file once in lookEvery.
-func (k *Keeper) isGone() bool {
-	if time.Since(k.seenAt) < lookEvery {
-		return false
-	}
-	k.seenAt = time.Now()
-	_, err := os.Stat(k.Path)
-	return errors.Is(err, os.ErrNotExist)
-}
-
-// Keep writes the file if the trust has come far enough since it last did, or the file has been deleted.
+// Keep writes the file if the trust has come far enough since it last did.
 func (k *Keeper) Keep(t proof.Trust) {
-	if k.Path == "" || time.Since(k.failedAt) < retryAfter || !t.Supersedes(k.saved) && !k.isGone() {
+	if k.Path == "" || !t.Supersedes(k.saved) || time.Since(k.failedAt) < retryAfter {
 		return
 	}
 	err := Renew(k.Path, t)
 	if err == nil {
-		k.saved, k.seenAt, k.failedAt = t, time.Now(), time.Time{}
+		k.saved, k.failedAt = t, time.Time{}
 		return
 	}
 	if k.failedAt.IsZero() {

@@ -73,20 +73,3 @@ func TestTwoStartsOnAClockBeforeGenesisLoseNoDate(t *testing.T) {
 		}
 	})
 }
-
-func TestAnAnchorThatIsDeletedIsWrittenAgain(t *testing.T) {
-	roster := testnet.New(testnet.Shape{Committees: 1}).Roster
-	synctest.Test(t, func(t *testing.T) {
-		keeper := anchors.Keeper{Path: filepath.Join(t.TempDir(), "roster.json"), Log: slog.New(slog.DiscardHandler)}
-		trust := proof.Trust{Roster: roster, AsOf: time.Now()}
-		keeper.Keep(trust)
-		if err := os.Remove(keeper.Path); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(10 * time.Second)
-		keeper.Keep(trust)
-		if got, err := anchors.Read(proof.Trust{Roster: roster}, keeper.Path); err != nil || !got.AsOf.Equal(trust.AsOf) {
-			t.Errorf("it is as of %v: %v", got.AsOf, err)
-		}
-	})
-}
