@@ -23,6 +23,7 @@ Beyond 32 MiB it reads those blocks again, as for [bug 111](bug-111-true-return-
 **A console without a key** verifies no seal. It keeps what each status port showed last, and holds that port to it after a restart: `TestARestartedConsoleWithoutAKeyRemembersWhatItHasShown`.
 
 **No fix.** A gateway that has lost its folder has the same inputs as a new one, apart from its anchor, which it compares. And nothing can be compared with a header that every validator that answers has pruned.
+A later header's history does not help: the path from the pruned header needs the hashes of its neighbours, which went with their blocks. So the two logs give that gateway the same answers, apart from hashes that it cannot open.
 
 **Tests.** `TestTheLastSealAloneShowsASecondLog`, `TestALaggingFeedGetsNothingOfASecondLog` and `TestAnOldStoredLogIsPassedOverOnlyIfMostHavePrunedIt` failed before the fix.
 `TestARestartedConsoleRemembersWhatItHasShown` did too. `TestTheLastSealOutlivesAKillAndNeverGoesBack` covers the file.

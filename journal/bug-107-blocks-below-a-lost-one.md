@@ -26,7 +26,7 @@ D1a's run that fetched nothing was not traced. It depended on a manifest, which 
 `TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without either of the last two. `TestALiarFillsNoHoleFromALogThatWasGivenUp` and `TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` failed with the second.
 A validator that still serves the first log's blocks counts as a liar here.
 
-The second rule was also slow, since it made one look for each sweep of the holes. With 7 of about 500 blocks lost, real processes took 195 s, and under protocol 3 had not finished after 400 s. A look now goes on above whatever it finds.
+The second rule was also slow, since it made one look for each sweep of the holes. With 7 of about 500 blocks lost, real processes took 195 s, and under protocol 3 had not finished after 400 s. A look now goes on above whatever it finds, and the same two cases took 155 and 222 s on two busy cores.
 
 **What remains** cannot be proved. While the log stands still, a validator sees just what one that is cut off among retired keys sees. And if at most f peers hold a block, they look just like liars with a log that was given up.
 That is a cost of the third rule: the blocks stay with those holders, and are not copied.

@@ -24,7 +24,10 @@ On real processes with no gateway, the restored validators had the survivor's la
 A restoration also asks those who have joined by its head's roster. On real processes, the restored validators had not moved after 60 s. They now reach the survivor's last block in about 4 s, whether it was re-keyed, moved or had joined.
 If the dropped blocks are in no backup, only the balances come back, and a gateway that needs those blocks does not get ready.
 
-**What is left.** It takes the guide's step with an anchor if the amendments since are too long to show: 12 KiB from a survivor, or 32 KiB from a gateway.
+**After many amendments.** A certificate has room for 12 KiB of them. With a longer history, half of a survivor's introductions now carry an earlier stretch, and a peer that is not current joins those whose approvals verify: `internal/runtime/node/told.go`.
+The seal still decides. `TestASurvivorTellsALongHistoryInPieces` has a hundred amendments. With sixty, real validators had the last block after 11 s.
+
+**What is left.** It takes the guide's step with an anchor if one amendment alone is too long for that, as with some fifty validators, and no gateway shows it. That test's last case is expected to fail.
 
 **Tests.** `TestAKeyThatIsNotYetInForceGivesOnlyWhatProvesItself`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
 

@@ -17,8 +17,8 @@ import (
 // refused dials once more, under a key that is nobody's, with its last seal in its certificate. The validator can then wait for those
 // blocks, or dial a validator that has them. In place of a welcome it sends a seal of its own, if its log contradicts that one.
 
-// introductionBytes leaves room for the rest of a handshake.
-const introductionBytes = handshakeBytes * 3 / 4
+// IntroductionBytes leaves room for the rest of a handshake.
+const IntroductionBytes = handshakeBytes * 3 / 4
 
 // introductionID is in the arc for examples, since these certificates are never shown outside the network.
 var introductionID = asn1.ObjectIdentifier{2, 999, 1}
@@ -32,14 +32,14 @@ func (h *hub) introduce(to wire.Peer) {
 		return
 	}
 	head := *last
-	for len(head.Amendments) > 0 && len(canon.Encode(&head)) > introductionBytes {
+	for len(head.Amendments) > 0 && len(canon.Encode(&head)) > IntroductionBytes {
 		head.Amendments = head.Amendments[1:]
 	}
 	identity := h.tls.Clone()
 	identity.Certificates = envelop(tlsSigner{keys.Generate()}, pkix.Extension{Id: introductionID, Value: canon.Encode(&head)})
 	var rival proof.Sealed
 	c, err := h.dialAs(to, identity, func(c *conn) error {
-		answer, _ := io.ReadAll(io.LimitReader(c.tls, introductionBytes)) // one that was cut short does not decode
+		answer, _ := io.ReadAll(io.LimitReader(c.tls, IntroductionBytes)) // one that was cut short does not decode
 		return canon.Decode(answer, &rival)
 	})
 	if err != nil {

@@ -96,6 +96,7 @@ type node struct {
 	history   historyServer
 	coded     *coded
 	inquiries sync.Map // the latest inquiry of each peer
+	told      told
 	quotas    quotas
 	evidence  evidence
 	metrics   *metrics

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"math/rand/v2"
 	"sort"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -14,9 +15,12 @@ import (
 var stranger = wire.Peer{Role: wire.Auditor, ID: math.MaxUint16}
 
 func (n *node) introduced(m *wire.Status) *proof.Sealed {
-	rival := n.rivalOf(m)
-	if rival != nil || !n.feed.latest().current {
-		n.inbox.put(input{from: stranger, message: m, size: len(wire.Append(nil, m))})
+	rival, h, size := n.rivalOf(m), n.feed.latest(), len(wire.Append(nil, m))
+	if !h.current {
+		m = n.told.complete(keys.BLS, h.books.Roster, m)
+	}
+	if rival != nil || !h.current {
+		n.inbox.put(input{from: stranger, message: m, size: size})
 	}
 	return rival
 }
@@ -54,7 +58,7 @@ func (n *node) introduction() *wire.Status {
 	if err != nil {
 		return nil
 	}
-	return &wire.Status{Head: &last.Sealed, Amendments: wire.Latest(chain.RosterOf(h.books.Roster, &last.Header).Amendments)}
+	return &wire.Status{Head: &last.Sealed, Amendments: someLatest(chain.RosterOf(h.books.Roster, &last.Header).Amendments, rand.IntN)}
 }
 
 // findSurvivors lets a validator that is behind take blocks from the peers that a later seal shows it to have now.

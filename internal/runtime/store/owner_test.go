@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -172,4 +173,16 @@ func TestASegmentIsDatedByItsFirstVotes(t *testing.T) {
 	if newest, err := store.Newest(); err != nil || !newest.Voted.Equal(times[carriedHeights]) {
 		t.Errorf("it gives %+v and %v for blocks of %v", newest, err, times)
 	}
+}
+
+func TestAnothersUnlabelledJournalVouchesForNoVotes(t *testing.T) {
+	s := told()
+	own, theirs := s.written(t), s.written(t)
+	stray := newestSegment(t, theirs)
+	must(t, own.Remove(newestSegment(t, own)))
+	writeFile(t, own, stray, readFile(t, theirs, stray))
+	must(t, s.runOn(owned(own), func(store *Store) error {
+		expected.Require(t, store.Live().Floor == nil, "it trusts the votes in %s", stray)
+		return nil
+	}))
 }
