@@ -15,3 +15,5 @@ Date: 2027-01-09. Commit: 3859d9c. Status: current.
 **Cost.** A seal that needs such a vote comes 120 ms later.
 
 **Still open.** One that sits in a working committee votes for its batches, and looks well. So a draw can still add one too many, and the committee then stalls until the next draw.
+`TestNoDrawSeatsTwoWrongClocksTogether` shows that with two committees of four, and is expected to fail.
+Its operator is told: on real processes, `/readyz` failed within 4 s of a clock's going 2 s slow or 5 s fast, and passed again only once it was right.

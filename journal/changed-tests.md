@@ -502,3 +502,8 @@ Another model, which wrote none of these changes, read them.
 | `TestLiarsCostTimeButNoAnswer` | As strict. Each network is judged as before, and only the number of tries for one in which liars get to act has grown |
 | `TestOldCopiesDoNotStartTheLogAgain`, and the operators' amendments | As strict. They only wait for what they had assumed |
 | The echoes of bundles | Stricter: at least as many are sent again |
+
+## The count of syncs
+
+`TestOperatorsPort` required exactly one fsync, but a validator also syncs what has waited for 250 ms. A pause of 300 ms between its first two blocks failed it.
+It now allows one more for each 250 ms that it has taken, so an ordinary run must still show exactly one.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -73,4 +74,21 @@ func TestSealsDoWithoutValidatorsWithWrongClocks(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoDrawSeatsTwoWrongClocksTogether(t *testing.T) {
+	c := newCluster(t, testnet.Shape{Committees: 2, Size: 4, EpochRounds: 200, Protocol: ledger.LatestProtocol, Edit: usualRounds})
+	first, second := c.log.Epoch().Plan.Committees[0].Leader(3), c.log.Epoch().Plan.Committees[1].Leader(3)
+	c.nodes[first].clock, c.nodes[second].clock = 5*time.Second, 5*time.Second
+	var together []uint64
+	for number := uint64(1); number <= 8; number++ {
+		c.until("the epoch begins", func() bool { return c.log.Epoch().Plan.Epoch == number })
+		if slices.Contains(c.members(0), first) != slices.Contains(c.members(0), second) {
+			continue
+		}
+		if together = append(together, number); slices.Contains(together, number-1) {
+			t.Errorf("their committee stalled in epoch %d, and the next draw left them together", number-1)
+		}
+	}
+	expected.Require(t, len(together) == 0, "they sat together in the epochs %v", together)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -214,7 +215,7 @@ func TestPeersThatAskAndDoNotReadStarveNobody(t *testing.T) {
 }
 
 func TestOperatorsPort(t *testing.T) {
-	f := start(t, Options{})
+	f, began := start(t, Options{}), time.Now()
 	f.pay(2, 3)
 	f.commit(testnet.Content{Rounds: 2, Fenced: []int{0}, Passed: []int{1}})
 	if code, _ := f.get("/readyz", nil); code != http.StatusServiceUnavailable {
@@ -229,6 +230,12 @@ func TestOperatorsPort(t *testing.T) {
 	f.do(e)
 	await(t, f.received)
 	f.do(validator.Effects{})
+	most := 1 + int(time.Since(began)/maxUnsyncedAge) // one for the vote, and any that age has forced
+	for syncs := 1; !f.shows(fmt.Sprintf("tidewater_fsync_seconds_count %d\n", syncs)); syncs++ {
+		if syncs == most {
+			t.Fatalf("/metrics shows no fsync, or more than %d", most)
+		}
+	}
 
 	var blocks []Block
 	f.get("/blocks?after=2", &blocks)
@@ -249,7 +256,7 @@ func TestOperatorsPort(t *testing.T) {
 		"/metrics": {
 			`tidewater_slots_total{committee="0",kind="fence"} 1`, `tidewater_events_total{kind="seal_view"} 1`,
 			`tidewater_stalled{committee="0"} 1`, `tidewater_stalled{committee="1"} 0`,
-			"tidewater_evidence 8", "tidewater_ready 1", "tidewater_fsync_seconds_count 1",
+			"tidewater_evidence 8", "tidewater_ready 1",
 		},
 	} {
 		_, body := f.get(path, nil)
