@@ -107,20 +107,27 @@ func (s *letters) encryptAll(ctx context.Context, sent []ledger.Entry) error {
 		return err
 	}
 	for i := range s.given {
-		e := &s.given[i]
-		if !hasText(e) {
+		if !hasText(&s.given[i]) {
 			continue
 		}
-		other, err := s.otherParty(ctx, e)
+		memo, err := s.memoFor(ctx, &s.given[i], own[0], s.Roster().Protocol)
 		if err != nil {
 			return err
 		}
-		to := append(s.MemoKeys(other), own[0].Public())[0]
-		if sent[i].Memo, err = s.encrypt(e, own[0], to); err != nil {
-			sent[i].Memo, _ = s.encrypt(e, own[0], own[0].Public()) // its own key is sound
-		}
+		sent[i].Memo = memo
 	}
 	return nil
+}
+
+func (c *Client) memoFor(ctx context.Context, e *ledger.Entry, own *keys.MemoPrivate, protocol ledger.Protocol) (ledger.Memo, error) {
+	other, err := c.otherParty(ctx, e)
+	if err != nil {
+		return "", err
+	}
+	if memo, err := c.encrypt(e, own, append(c.MemoKeys(other), own.Public())[0], protocol); err == nil {
+		return memo, nil
+	}
+	return c.encrypt(e, own, own.Public(), protocol)
 }
 
 // awaitKeys waits for the present memo keys, unless every memo is a retry under a logged key. Those are not sent again, so they
@@ -181,6 +188,10 @@ func (s *letters) compareAll() {
 	}
 	for n := range s.conflicts {
 		c := &s.conflicts[n]
+		if s.isLoggedUntagged(ctx, s.given[c.index]) {
+			c.Status = Committed
+			continue
+		}
 		first, _ := s.loggedAt(ctx, c.Position, positions[n+1:]...) // it is zero after an error
 		_ = s.AwaitMemoKeys(ctx, c.Position)                        // without them it stays unread
 		if s.OpenMemo(&first); first.RawMemo && isMarked(first.Memo) && s.recognises(first.Memo, &s.given[c.index]) {
@@ -193,6 +204,20 @@ func (s *letters) compareAll() {
 			s.answer(c.index, c.Result)
 		}
 	})
+}
+
+// isLoggedUntagged reports whether the index has an entry with the memo that it would have got before protocol 5. That needs no old block.
+func (c *Client) isLoggedUntagged(ctx context.Context, e ledger.Entry) bool {
+	own, err := c.OwnMemoKeys()
+	if r := c.Roster(); err != nil || r.Protocol < ledger.Protocol5 || r.Genesis.Protocol >= ledger.Protocol5 {
+		return false
+	}
+	answer := make(chan bool, 1)
+	if e.Memo, err = c.memoFor(atOnce(), &e, own[0], ledger.Protocol4); err != nil || c.post(ctx, func(l *loop) { answer <- l.writer.IsLogged(&e) }) != nil {
+		return false
+	}
+	logged, _ := await(ctx, c, answer) // after an error, the first copy is fetched
+	return logged
 }
 
 // statusOfCopy compares an entry with the one that has its key, whose memo has been opened.

@@ -28,11 +28,11 @@ func (c *Client) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Ha
 	return canon.Sum("entry-memo", c.Roster().Network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
 }
 
-// encrypt returns the memo to log for an entry's text.
-func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic) (ledger.Memo, error) {
+// encrypt returns the memo to log for an entry's text, under a protocol.
+func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic, protocol ledger.Protocol) (ledger.Memo, error) {
 	var encrypted []byte
 	var err error
-	if context, text := c.memoContext(c.options.Processor, e.Key), []byte(e.Memo); c.Roster().Protocol >= ledger.Protocol5 {
+	if context, text := c.memoContext(c.options.Processor, e.Key), []byte(e.Memo); protocol >= ledger.Protocol5 {
 		encrypted, err = own.EncryptTagged(to, context, text, text)
 	} else { // a retry must have the bytes that an older release gave it
 		encrypted, err = own.EncryptAlike(to, context, text)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,13 +172,33 @@ func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 	}
 }
 
-// switchToProtocol4 returns once the gateway of processor 1 knows of the switch.
-func (n network) switchToProtocol4(t *testing.T) {
+// A rejected transfer is in no history, so only validators could show its memo.
+func TestTheRetryOfAMemoFromBeforeProtocol5NeedsNoValidator(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=4")}
+	g, large := &n.Gateways[1], withMemo(transfer(2, "1:1", "0:1", 2*opening), "before")
+	first := pay(t, callerOf(g), large)[0]
+	n.switchTo(t, ledger.Protocol5)
+	n.End(syscall.SIGTERM, &g.Process)
+	n.Restart(&g.Process)
+	awaitPath(t, callerOf(g), "/readyz")
+	pay(t, callerOf(g), withMemo(transfer(3, "1:1", "0:1", 1), "after"))
+	for i := range n.Validators {
+		n.Kill(&n.Validators[i].Process)
+	}
+	again := pay(t, callerOf(g), large)[0]
+	want(t, "the retry", fmt.Sprint(again.Status, again.Position), fmt.Sprint(api.Committed, first.Position))
+}
+
+func (n network) switchToProtocol4(t *testing.T) { n.switchTo(t, ledger.Protocol4) }
+
+// switchTo returns once the gateway of processor 1 knows of the switch.
+func (n network) switchTo(t *testing.T, protocol ledger.Protocol) {
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
 	files := []string{filepath.Join(t.TempDir(), "proposal")}
-	amend("propose", "--status", n.Validators[0].StatusURL, "--protocol=4", "--out", files[0])
+	amend("propose", "--status", n.Validators[0].StatusURL, fmt.Sprintf("--protocol=%d", protocol), "--out", files[0])
 	for operator := range int(n.Genesis.Threshold) {
 		files = append(files, fmt.Sprint(files[0], operator))
 		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])

@@ -85,3 +85,9 @@ func (s *Set) Known(keys []ledger.Key) (known map[ledger.Key]env.Result, whole b
 	}
 	return known, s.keys.Ready()
 }
+
+// IsLogged reports whether an entry's key is known to be logged with just its contents.
+func (s *Set) IsLogged(e *ledger.Entry) bool {
+	record, found := s.keys.Find(e.Key)
+	return found && record.Result(env.ContentsOf(e)).Status == env.Committed
+}
