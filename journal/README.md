@@ -559,3 +559,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [681: an audit deleted a file that had the name of an export's copy](bug-681-an-audit-deleted-its-input.md)
 - [682: verify took shared receipts in several encodings](bug-682-shared-receipts-had-several-encodings.md)
 - [659: a payee that polled with `receive` fell behind the horizon](bug-659-receive-fell-behind-the-horizon.md)
+- [610: tests of real processes assumed that no validator lags](bug-610-tests-that-assumed-no-laggard.md)

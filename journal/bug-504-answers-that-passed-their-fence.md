@@ -17,5 +17,5 @@ Naming the answer's key in the claim's condition was not chosen, since a faulty 
 **Cost.** Any faulty answer logs a claim, once, and is `PDNG` in a stall.
 
 **A regression.** A model that tested this fix found answers to different payments behind one fence, since `NOTPROVIDED` counted as an identifier. Only a UETR or a `TxId` does now.
-Answers to two payers' payments still share a fence if they have only the same `TxId`. `TestAnswersToOtherPaymentsHaveOtherFences` requires the first, and expects the second to fail.
+Answers to two payers' payments still share a fence if they have only the same `TxId`. Each payment has an opening of its own, which `TestAnAnswerOpensAFenceOnlyForItsOwnPayment` requires.
 An answer with neither has another fence under a wrong `OrgnlMsgId`, so its first sound copy settles.

@@ -19,12 +19,16 @@ The refusal's message names this cause too, and [the guide](../docs/recovery.md#
 | Stop when validators refuse a key that the stored log names | Not built. That is only their word, and a standby that was cut off by a later rotation sees the same |
 | Answer any true seal with the header of its height, or the head | Not built. Whoever held one receipt could then watch the log's positions |
 
-**Two holes in the first version,** which a model that tested it found. Machines that had already resumed from snapshots did not hear the seal, and went on. They now do, and the client waits 5 s before it stops, so that each is dialled.
+**Two holes in the first version,** which a model that tested it found. Machines that had already resumed from snapshots did not hear the seal, and went on. They now do.
 And a seal was verified from the validator's present roster, which failed if both logs had amendments of their own. It now begins at the last that they share. So a thief of a retired quorum's keys could learn headers, which every receipt shows too.
 
-**Still open.** As in 102, pruning may leave no block that the client can compare and verify.
+**A third was in the fix of 101,** and needed no rotation. A gateway stopped at the nearest validator's proof, before those 40 ms away had its seal, so they went on (4 runs of 6).
+A contradicted client now sends its seal to the whole fleet, and keeps its connections for 5 s (`client/testimony.go`). It takes no work meanwhile. `TestAContradictedClientStillShowsItsSealToASlowerValidator` fails without that.
+
+**Still open.** As in 102, pruning may leave no block that the client can compare and verify. And a folder that e0575b3 wrote last has no seal, so a gateway that is refused from its first start on can show none.
+`TestAWriterThatHasOnlyACursorHasASealToShow` is expected to fail. Answering a bare hash would tell any stranger any header.
 
 **Tests.** `TestARefusedClientLearnsOfASecondLogAndNothingElse`, `TestARefusedClientsSealReachesAValidatorThatMayBeBehind`, `TestAContradictionReachesBothSidesWhateverTheirAmendments` and, with real programs, `TestAGatewayWhoseRotationWasLostFindsTheSecondLog`. The finder's script passes.
 
-**Cost.** A client that has a seal makes two handshakes for each refusal. Strangers can have a validator verify a seal and read two blocks, within a tenth of one thread for all of them.
+**Cost.** A contradicted gateway exits 5 s later. A client that has a seal makes two handshakes for each refusal. Strangers can have a validator verify a seal and read two blocks, within a tenth of one thread for all of them.
 The holder of any receipt can now show its seal to a validator that is not current, as only members could.

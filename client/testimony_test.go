@@ -1,0 +1,60 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+type indexWithSeal struct {
+	*writer.MemoryIndex
+	seal *proof.Sealed
+}
+
+func (x indexWithSeal) LastSeal() *proof.Sealed { return x.seal }
+func (indexWithSeal) KeepSeal(*proof.Sealed)    {}
+
+// One validator proves the second log. Another answers only once the client has stopped.
+func TestAContradictedClientStillShowsItsSealToASlowerValidator(t *testing.T) {
+	t.Parallel()
+	r := newRecording(t)
+	lost := r.Network.Sealer()
+	lost.Writer(0)
+	r.Seal()
+	var heard [2]atomic.Bool
+	serve := func(id ledger.ValidatorID) {
+		m := mesh.New(mesh.Options{
+			Self: id, Key: r.Network.Identities[id], Books: r.founding, Listener: r.listeners[id], Link: func(wire.Peer, bool) {},
+			Introduced: func(*wire.Status) *proof.Sealed { heard[id].Store(true); return r.State.Head() },
+		})
+		go m.Serve()
+		t.Cleanup(m.Close)
+	}
+	serve(0)
+	c, err := client.Open(client.Options{
+		Genesis: r.Network.Genesis, Key: keys.Generate(), Landmark: r.Network.Trust().Anchor(),
+		Index: indexWithSeal{writer.NewMemoryIndex(1), lost.State.Head()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.Acquire(ctx); !errors.Is(err, client.ErrContradicted) {
+		t.Fatalf("taking over gave %v", err)
+	}
+	serve(1)
+	if err := c.Close(); !errors.Is(err, client.ErrContradicted) || !heard[1].Load() {
+		t.Errorf("it ended with %v, and the slower one has its seal: %t", err, heard[1].Load())
+	}
+}
