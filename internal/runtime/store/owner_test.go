@@ -102,10 +102,20 @@ func TestOldBlocksOfAnotherLogStopTheStore(t *testing.T) {
 	}
 }
 
-// Neither journal has a label, as if an earlier program had written both.
+// neighbours returns two folders without labels, as an earlier program wrote them, whose newest segments have one number.
+// Segments end at random sizes, so not every two do.
+func (s *story) neighbours(t *testing.T) (own, theirs *vfs.MemFS) {
+	number := func(fs vfs.FS) string { return strings.Split(newestSegment(t, fs), "-")[0] }
+	for {
+		if own, theirs = s.written(t), s.written(t); number(own) == number(theirs) {
+			return own, theirs
+		}
+	}
+}
+
 func TestAJournalThatIsLaidOverAnotherVouchesForNoVotes(t *testing.T) {
 	s := told()
-	own, theirs := s.written(t), s.written(t)
+	own, theirs := s.neighbours(t)
 	stray := newestSegment(t, theirs)
 	writeFile(t, own, stray, readFile(t, theirs, stray))
 	must(t, s.runOn(owned(own), func(store *Store) error {
@@ -177,7 +187,7 @@ func TestASegmentIsDatedByItsFirstVotes(t *testing.T) {
 
 func TestAnothersUnlabelledJournalVouchesForNoVotes(t *testing.T) {
 	s := told()
-	own, theirs := s.written(t), s.written(t)
+	own, theirs := s.neighbours(t)
 	stray := newestSegment(t, theirs)
 	must(t, own.Remove(newestSegment(t, own)))
 	writeFile(t, own, stray, readFile(t, theirs, stray))
