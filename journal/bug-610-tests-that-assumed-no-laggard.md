@@ -15,6 +15,8 @@ In other runs most validators were paused together, for up to 2.5 s. Every wait 
 | `TestLiarsCostTimeButNoAnswer` | A liar that is deposed at the first height never fences or censors | 4 of 27 networks, and 6 of 12 on crowded cores. At that rate, all eight fail once in 256 runs | Up to 16 networks. No arrangement of leaders foretold the outcome |
 | `TestOldCopiesDoNotStartTheLogAgain` | It waited for validator 0's height. Another may have had no block in its copy, or no vote since | Reading only | Wait for each one's block and noted vote |
 
+`TestTheRosterChangesUnderLoad` twice saw blocks "without a quorum". Those had one: the pausing script had woken a validator that the test had paused.
+
 The quick tests of stored folders, vectors and two guides also pass with the clock 14 hours, 42 days and 417 days ahead.
 
 **Margins that are left.** Each needs a stall of seconds, or a laggard of minutes.

@@ -507,3 +507,11 @@ Another model, which wrote none of these changes, read them.
 
 `TestOperatorsPort` required exactly one fsync, but a validator also syncs what has waited for 250 ms. A pause of 300 ms between its first two blocks failed it.
 It now allows one more for each 250 ms that it has taken, so an ordinary run must still show exactly one.
+
+## Tests of real processes that assumed an order
+
+[Bug 610](bug-610-tests-that-assumed-no-laggard.md) lists these changes. No limit on the product has changed. `TestLiarsCostTimeButNoAnswer` may try 16 networks, where it had 8, so it would notice less if liars were deposed sooner.
+
+A model that did not write the change to `TestBadDisksUnderLoad` (d79a3ef) found it **as strict** about the promises. The first wipe must still distrust its journal and serve the whole log, and a restoration is still required.
+It tests less in one way: after a replay, the restoration no longer comes while the other validator is on an old disk. That was 1 run of 8.
+In the setting of `TestAWipedValidatorFetchesWhatItsArchivesLack`, all of 120 wipes restored.
