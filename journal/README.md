@@ -560,3 +560,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [682: verify took shared receipts in several encodings](bug-682-shared-receipts-had-several-encodings.md)
 - [659: a payee that polled with `receive` fell behind the horizon](bug-659-receive-fell-behind-the-horizon.md)
 - [610: tests of real processes assumed that no validator lags](bug-610-tests-that-assumed-no-laggard.md)
+- [631: tests of the store assumed where segments end](bug-631-segments-end-at-random.md)
+- [660: the retry of an old memo stayed pending after the switch](bug-660-a-retry-was-pending-after-the-switch.md)
