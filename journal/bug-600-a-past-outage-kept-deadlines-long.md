@@ -19,3 +19,6 @@ Half of their sum would be too little where only the committee's leader is dista
 
 **Cost.** A committee that needs its distant member only now and then has three slots or more fenced each time, until the trip is learnt again.
 A leader of the seal that dies during another committee's outage still costs up to 1.35 s.
+
+**What is left of the test's margin.** After the fix, 55 runs as in CI had a median of 0.38 s, and at worst 0.92 s. No forced arrangement exceeded 0.55 s: 48 runs with two victims, and 50 with a dead committee that had up to five leaders in a row.
+A leader that dies while it announces a seal leaves the fleet at two heights, which cost up to 0.9 s in simulated time. Under forced pauses on shared cores, two networks once stood still for 1.6 s at the same moment, probably for their disk.
