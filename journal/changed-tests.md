@@ -515,3 +515,13 @@ It now allows one more for each 250 ms that it has taken, so an ordinary run mus
 A model that did not write the change to `TestBadDisksUnderLoad` (d79a3ef) found it **as strict** about the promises. The first wipe must still distrust its journal and serve the whole log, and a restoration is still required.
 It tests less in one way: after a replay, the restoration no longer comes while the other validator is on an old disk. That was 1 run of 8.
 In the setting of `TestAWipedValidatorFetchesWhatItsArchivesLack`, all of 120 wipes restored.
+
+## A fifth reading
+
+Another model, which wrote none of these changes, read them.
+
+| Test | Verdict |
+|---|---|
+| The black-box check's spare ports | As strict. Only the setting up has changed |
+| The two tests of a stray segment | As strict about a segment that takes another's place. The draws that they now pass over were other cases. Each passed 200 more runs |
+| `TestOperatorsPort` | Stricter within 250 ms, since the old text also matched 10 syncs. A slower run may have one more for each 250 ms, as the product may |
