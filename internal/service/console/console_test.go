@@ -289,7 +289,8 @@ func TestWatchingTheFullFleetIsCheap(t *testing.T) {
 		defer stop()
 		go c.Run(ctx)
 
-		time.Sleep(10 * time.Second)
+		// Requests are due at whole seconds, and would fall on either side of a period that ended there.
+		time.Sleep(10*time.Second - 1)
 		if n := fleet.requests.Swap(0); n > 960+10*4 { // each is asked once who it is
 			t.Errorf("%d requests in 10 s without a browser", n)
 		}
