@@ -562,3 +562,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [610: tests of real processes assumed that no validator lags](bug-610-tests-that-assumed-no-laggard.md)
 - [631: tests of the store assumed where segments end](bug-631-segments-end-at-random.md)
 - [660: the retry of an old memo stayed pending after the switch](bug-660-a-retry-was-pending-after-the-switch.md)
+- [632: a count of the console's requests ended on a tick](bug-632-a-count-ended-on-a-tick.md)

@@ -525,3 +525,9 @@ Another model, which wrote none of these changes, read them.
 | The black-box check's spare ports | As strict. Only the setting up has changed |
 | The two tests of a stray segment | As strict about a segment that takes another's place. The draws that they now pass over were other cases. Each passed 200 more runs |
 | `TestOperatorsPort` | Stricter within 250 ms, since the old text also matched 10 syncs. A slower run may have one more for each 250 ms, as the product may |
+
+## The two tests that time receipts have the disk to themselves
+
+`TestLeadersAreReplaced` and `TestDeadCommitteeIsFencedAndOthersStandIn` are unchanged, and still run together on eight cores. CI now runs them while no other stage does.
+Their one failure in CI was the product's ([600](bug-600-a-past-outage-kept-deadlines-long.md)). But afterwards two separate networks once stood still for 1.6 s at the same moment, on a busy machine.
+The shared disk is the likely cause, and that was not proved. It costs CI about 20 s.
