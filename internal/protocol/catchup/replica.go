@@ -239,7 +239,9 @@ func (r *Replica) stepCore(now time.Time) {
 	if r.restoration != nil && r.restoration.target.Height <= r.height() {
 		r.restoration = nil // the validator got there first
 	}
-	if ahead != nil && r.restoration != nil {
+	if ahead != nil && r.head != nil && chain.PlaceOf(&r.head.Header).Excludes(&ahead.Header) {
+		r.effects.Fatal = errAstray(r.height()) // its checkpoint would replace this log without a word
+	} else if ahead != nil && r.restoration != nil {
 		r.restoration.see(ahead)
 	} else if ahead != nil && ahead.Header.Checkpoint.Height > r.height() {
 		r.restoration, r.backfill = newRestoration(r, now, ahead), backfill{}

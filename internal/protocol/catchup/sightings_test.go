@@ -120,3 +120,22 @@ func TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce(t *testing.T) {
 	w.goOn(sealer, 10*time.Minute)
 	w.settlesOn(lost)
 }
+
+// The validator's log is shorter, and has gone on since the other ended.
+func TestACheckpointOfALogThatWasGivenUpReplacesNothing(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	accepted, givenUp := n.Sealer(), n.Sealer()
+	for givenUp.State.Height() < 80 {
+		givenUp.Seal()
+	}
+	accepted.Start = accepted.Start.Add(time.Hour)
+	accepted.Seal()
+	w := pastOf(t, accepted).world(t, accepted.State.Height(), catchup.Config{})
+	w.past = pastOf(t, givenUp)
+	w.peers, _ = w.past.disk(t, w.top())
+	w.core().out.Ahead, w.mayStop = w.verified(w.top()), true
+	w.until("a stop", time.Minute, func() bool { return w.fatal != nil })
+	if w.disk.Height() != accepted.State.Height() || w.events["restore_begun"] > 0 {
+		t.Errorf("its disk has gone to height %d, with the events %v", w.disk.Height(), w.events)
+	}
+}

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // successors are the keys that logged amendments will give to validators of the fleet. A validator may be alone in having the
@@ -74,7 +76,16 @@ func (h *hub) heeds(peer wire.Peer, key keys.Public, m wire.Message) bool {
 	case *wire.Blocks, *wire.Refusal, *wire.Manifest, *wire.Chunk:
 		return true
 	case *wire.Status: // one that is level would count towards the quorum that resumes
-		return m.Head != nil && h.successors.Load().inForce.Former(m.Head.Header.Roster) == nil
+		return m.Head != nil && h.successors.Load().inForce.Former(m.Head.Header.Roster) == nil && !h.excludes(&m.Head.Header)
 	}
 	return false
+}
+
+// excludes reports whether a header cannot be of this validator's log, as when the scheme has gone on without the survivor.
+func (h *hub) excludes(header *proof.Header) bool {
+	if h.head == nil {
+		return false
+	}
+	own := h.head()
+	return own != nil && chain.PlaceOf(&own.Head.Header).Excludes(header)
 }

@@ -21,6 +21,8 @@ func testSuccessor(t *testing.T, logged bool) {
 	sealer.Seal(sealer.Writer(0).Bundle(f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Validators: []ledger.Change{{ID: 1, Validator: v}}})))
 	next := *sealer.State.Books().Pending
 	behind, heard := f.start(0)
+	level := sealer.State.Head()
+	behind.head = func() *wire.Status { return &wire.Status{Head: level} } // before it has a connection
 	ahead, asked := f.start(1)
 	books := ledger.NewBooks(f.Roster)
 	if books.Pending = &next; logged {
@@ -39,11 +41,13 @@ func testSuccessor(t *testing.T, logged bool) {
 	if got := heard.next(); wire.Name(got.message) != "Blocks" {
 		t.Errorf("before its key was in force, it was heard to say %+v", got)
 	}
-	level := sealer.State.Head()
 	for sealer.State.Head().Header.Roster == f.Roster.Hash {
 		sealer.Seal()
 	}
+	givenUp := *sealer.State.Head()
+	givenUp.Header.Time = level.Header.Time - 1
 	ahead.Send(to(0, &wire.Status{Head: level}))
+	ahead.Send(to(0, &wire.Status{Head: &givenUp}))
 	for _, m := range []wire.Message{&wire.Refusal{Reason: wire.Gone}, &wire.Status{Head: sealer.State.Head()}, new(wire.Chunk)} {
 		ahead.Send(to(0, m))
 		if got := heard.next(); wire.Name(got.message) != wire.Name(m) {
