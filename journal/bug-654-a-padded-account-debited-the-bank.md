@@ -8,7 +8,8 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
 **Fix.** One that would be the ledger's without its space gets `AC01`, once the log has been asked for it. Reading it as that account was not chosen: retries of what e0575b3 has routed would become conflicts.
 
-**What failed.** At first `pay` refused such a file by itself. A clerk whose file e0575b3 had paid then trimmed it, and paid again. `pay` now leaves this one fault to the gateway.
+**What failed.** At first `pay` refused such a file by itself. A clerk whose file e0575b3 had paid then trimmed it, and paid again. `pay` now leaves this fault to the gateway, but only where e0575b3 could have paid.
+A model that tested the fix also saw a paid payment get `AC01` once it was padded, and the directory reject the trimmed copy for good. Space is now checked before routing, and such a copy is compared with a hold or a transfer alike.
 
 **Test.** `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` fails without the fix.
 

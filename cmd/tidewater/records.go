@@ -193,6 +193,7 @@ func (c *receiveCommand) Run(ctx context.Context, out *output) error {
 		d, err = caller.ReceiveInTurn(ctx, *c.Cursor, c.Wait)
 	} else {
 		d.Message, d.Position, err = caller.Receive(ctx, c.After, c.Wait)
+		d.Cursor = fmt.Sprint(d.Position)
 	}
 	if err != nil {
 		return err

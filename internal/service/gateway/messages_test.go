@@ -501,11 +501,13 @@ func (b *banks) testCommands(t *testing.T) {
 		return response.StatusCode == 204
 	})
 	want(t, "the exit code if nothing comes", b.Run("receive", "--processor=1", fmt.Sprint("--after=", position), "--wait=10ms").Code, 1)
-	e2e.Eventually(t, "a cursor, though nothing comes", func() bool {
-		var none map[string]any
-		b.Run("receive", "--processor=1", fmt.Sprint("--cursor=", position), "--wait=10ms", "--json").JSON(t, &none)
-		return none["cursor"] != nil
-	})
+	for _, flag := range []string{"--cursor=", "--after="} {
+		e2e.Eventually(t, "a cursor, though nothing comes", func() bool {
+			var none map[string]any
+			b.Run("receive", "--processor=1", fmt.Sprint(flag, position), "--wait=10ms", "--json").JSON(t, &none)
+			return none["cursor"] != nil && none["cursor"] != ""
+		})
+	}
 
 	pay(t, b.payer, transfer(9001, "0:90", "1:91", 1), transfer(9002, "0:90", "1:91", 1))
 	other, next := pay(t, b.meddler, transfer(9003, "2:90", "1:91", 1))[0].Position, map[string]any{"cursor": position}

@@ -18,6 +18,9 @@ func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
 		return strings.ReplaceAll(message, "</"+name+">", strings.Repeat(" ", spaces)+"</"+name+">")
 	}
 	account := func(name, id string) string { return tag(name, tag("Id", tag("Othr", tag("Id", id)))) }
+	for _, to := range []string{"1:85", "1:85 "} {
+		want(t, "a file that pays "+to, b.send(t, b.payer, sample(t, "pain.001", "1:85", to)).statuses(), "ACSC ACSC")
+	}
 	var cases sync.WaitGroup
 	defer cases.Wait()
 	for i, spaces := range [][]int{{1, 0, 2, 1}, {0, 1}} {

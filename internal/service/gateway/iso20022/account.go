@@ -57,7 +57,7 @@ func accountOf(n node) (account ledger.Account, ours bool) {
 		account, err := ledger.ParseAccount(other.optional())
 		return account, err == nil
 	}
-	account, valid := parseIBAN(text)
+	account, valid := parseIBAN(strings.Trim(text, xmlSpace)) // the schema refuses space
 	if !valid {
 		iban.rejectf(WrongAccount, wrongIBAN)
 	}
@@ -116,7 +116,7 @@ func settlementAccount(transaction node, party string) ledger.Account {
 	}
 	for _, name := range []string{"Acct", "AgtAcct"} {
 		if !ours {
-			account, ours = meantBy(transaction.at(party + name)) // which identifies it, though checkAccounts rejects it
+			account, ours = meantBy(transaction.at(party + name)) // which identifies it, though checkPadding rejects it
 		}
 	}
 	if !ours {
@@ -124,6 +124,23 @@ func settlementAccount(transaction node, party string) ledger.Account {
 			"give an account of the ledger here or in %sAgtAcct: an IBAN that begins with %s, or processor:index", party, ibanCountry)
 	}
 	return account
+}
+
+// checkPadding comes before routing, whose rejection would be final for the trimmed copy too.
+func (t *Transaction) checkPadding(transaction node) {
+	t.hasAccounts = true
+	for _, party := range []string{"Dbtr", "Cdtr"} {
+		named := isRouted(transaction, party)
+		for _, n := range []node{transaction.at(party + "Acct"), transaction.at(party + "AgtAcct")} {
+			_, ours := accountOf(n)
+			if _, meant := meantBy(n); meant && !ours {
+				t.PaddedAccount = true
+				n.rejectf(WrongAccount, paddedAccount)
+			}
+			named = named || ours
+		}
+		t.hasAccounts = t.hasAccounts && named
+	}
 }
 
 // checkAccounts refuses what a payment says of the ledger's accounts, and is not so.
@@ -139,11 +156,7 @@ func (r *reader) checkAccounts(transaction node, t *Transaction) {
 	}
 	for _, name := range []string{"DbtrAcct", "DbtrAgtAcct", "CdtrAgtAcct", "CdtrAcct"} {
 		n := transaction.at(name)
-		_, ours := accountOf(n)
-		if _, meant := meantBy(n); meant && !ours {
-			n.rejectf(WrongAccount, paddedAccount)
-		}
-		if ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
+		if _, ours := accountOf(n); ours && n.child("Ccy") != nil && n.at("Ccy").word() != r.Currency.Code {
 			n.at("Ccy").rejectf(wrongCurrency, "this account is in %s", r.Currency.Code)
 		}
 	}

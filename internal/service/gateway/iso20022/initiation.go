@@ -71,15 +71,9 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 		r.sources = append(r.sources, source{instruction.element, n.element})
 		r.conform(n, r.transactionType())
 		misfit := *n.fault
-		if misfit != nil {
-			if _, always := r.transactionType().fit(n.element, lastEdition); always == nil {
-				*n.fault = nil // so it is identified, since a copy in a later version is sound
-			}
-		}
+		*n.fault = nil // so it can be identified, since a copy in another version or with less space may be sound
 		t := as.initiated(n, instruction)
-		if *n.fault == nil {
-			*n.fault = misfit
-		}
+		*n.fault, t.Unlisted = cmp.Or(misfit, *n.fault), t.Unlisted && misfit == nil
 		if t.Derived {
 			t.derive(func(space string) ledger.Key { return initiatedKey(scope, n, &t.IDs, space) })
 		}
@@ -192,7 +186,7 @@ func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
 	}
 	for i := range r.Transactions {
 		t := &r.Transactions[i]
-		if t.Fault != nil && t.Fault.Reason == paddedAccount { // e0575b3 may have paid it, and its correction would be paid again
+		if t.Fault != nil && t.Fault.Reason == paddedAccount && t.hasAccounts { // if it is paid, its correction would be paid again
 			t.Fault = nil
 		}
 		if t.Fault == nil && t.Entry.Deadline == Void && !t.Imminent {

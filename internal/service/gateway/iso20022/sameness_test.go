@@ -143,8 +143,8 @@ func TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid(t *testing.
 		if got := m.Transactions[0]; got.Fault == nil || !got.Identified || got.CommonKey() != sound.Entry.Key || got.Debtor != sound.Debtor {
 			t.Errorf("with the agent %q, it is %+v", agent, got)
 		}
-		if file, _ := routing.ReadFile([]byte(padded), now); file.Transactions[0].Fault != nil {
-			t.Errorf("with the agent %q, a file is refused before the log is asked", agent)
+		if file, _ := routing.ReadFile([]byte(padded), now); (file.Transactions[0].Fault == nil) != (agent != "") {
+			t.Errorf("with the agent %q, a file has the fault %v before the log is asked", agent, file.Transactions[0].Fault)
 		}
 	}
 }
@@ -155,6 +155,22 @@ func TestACopyThatHasGainedMuchSpaceIsStillIdentified(t *testing.T) {
 	for i, got := range read(t, changed(t, "pacs.008", "<UETR>", "<UETR>"+space, "<EndToEndId>", "<EndToEndId>"+space), now) {
 		if !got.Identified || got.Entry.Key != sound[i].Entry.Key {
 			t.Errorf("transaction %d is %+v", i+1, got)
+		}
+	}
+}
+
+func TestAPaddedAccountIsNoFaultOfTheDirectory(t *testing.T) {
+	got := read(t, changed(t, "pain.001", "1:85", "1:85 ", "<Cdtr>", inside("CdtrAgt/FinInstnId/BICFI", "AAAADEFF")+"<Cdtr>"), now)[0]
+	if got.Fault == nil || got.Unlisted {
+		t.Errorf("it is %+v", got)
+	}
+}
+
+func TestAFileWithAPaddedAccountThatNoReleasePaysIsFaulty(t *testing.T) {
+	for _, account := range []string{inside("Othr/Id", "1:85 "), tagged("IBAN", IBAN(ledger.Account{Processor: 1, Index: 85})+" ")} {
+		file, _ := scheme.ReadFile([]byte(changed(t, "pain.001", inside("Othr/Id", "1:85"), account)), now)
+		if got := file.Transactions[0]; got.Fault == nil || !got.Identified || got.Entry.To.Index != 85 {
+			t.Errorf("with %s it is %+v", account, got)
 		}
 	}
 }

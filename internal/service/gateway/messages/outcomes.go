@@ -169,7 +169,7 @@ func isAlike(t *iso20022.Transaction, logged *ledger.Entry) bool {
 	if sent.Returns == unknownEnd && logged.Returns != 0 {
 		sent.Returns = logged.Returns
 	}
-	return sent.Equal(logged) && (t.Entry.HoldUntil == 0) == (logged.HoldUntil == 0)
+	return sent.Equal(logged) && (t.PaddedAccount || (t.Entry.HoldUntil == 0) == (logged.HoldUntil == 0))
 }
 
 const anotherTransaction = "this identifier names another transaction"
