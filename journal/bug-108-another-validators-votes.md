@@ -32,3 +32,4 @@ The scrub stops the validator at a block of an unknown roster, or one that the n
 and blocks of a second log below a hole that nobody can fill, if no block above has a hash that covers them alone.
 Neighbours in one committee write the same kinds of record for the same instances, so either could have written such a segment. Doubting every unlabelled one would make a blackout during an upgrade need an operator.
 `TestAnothersUnlabelledJournalVouchesForNoVotes` is expected to fail.
+It also passes beside the own segment, if its number is higher.

@@ -20,15 +20,14 @@ The handshake still fails, and the seal then counts as a client's would. Earlier
 
 On real processes with no gateway, the restored validators had the survivor's last block within 4 s, whether it was re-keyed, moved as well or had joined, and whether or not it had been restarted.
 
-**A survivor that has dropped the blocks since.** Its refusals, its head and its checkpoint were not heard either. They now are, but a head only if a later roster has sealed it, since a level one counts towards resuming.
-A restoration also asks those who have joined by its head's roster. On real processes, the restored validators had not moved after 60 s. They now reach the survivor's last block in about 4 s, whether it was re-keyed, moved or had joined.
-If the dropped blocks are in no backup, only the balances come back, and a gateway that needs those blocks does not get ready.
+**A survivor that has dropped the blocks since.** Hearing its head and its checkpoint too was built, and undone: branch `tried-271-a-survivors-checkpoint`. Restored validators then reached its last block in about 4 s.
+But if the scheme had gone on without it, [its checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md). A validator with an empty disk cannot tell the two cases apart, and an operator who gives an anchor can.
 
 **After many amendments.** A certificate has room for 12 KiB of them. With a longer history, half of a survivor's introductions now carry an earlier stretch, and a peer that is not current joins those whose approvals verify: `internal/runtime/node/told.go`.
 The seal still decides. `TestASurvivorTellsALongHistoryInPieces` has a hundred amendments. With sixty, real validators had the last block after 11 s.
 
-**What is left.** It takes the guide's step with an anchor if one amendment alone is too long for that, as with some fifty validators, and no gateway shows it. That test's last case is expected to fail.
+**What is left.** It takes the guide's step with an anchor if the survivor has dropped the blocks since. So it does if one amendment alone is too long for a certificate, as with some fifty validators, and no gateway shows it. Each has a case that is expected to fail.
 
-**Tests.** `TestAKeyThatIsNotYetInForceGivesOnlyWhatProvesItself`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
+**Tests.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
 
 **Cost.** A validator that is restarted too early with its new key looks silent to its peers, and not unreachable. One whose key is refused makes two handshakes for one.

@@ -10,6 +10,6 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
 **Fix.** That list has every name that a copy or its draft can take, so such an audit is refused before it touches anything.
 
-**Test.** Four cases of `TestAnAuditWritesOverNothingThatItUses` failed without it.
+**Test.** Four cases of `TestAnAuditWritesOverNothingThatItUses` failed without it. A model that tested the fix found the same deletion beside a pipe, which has no copies: `TestAPipeHasNoCopyToDelete`.
 
 **Cost.** To audit such a copy into its former name, rename it first.

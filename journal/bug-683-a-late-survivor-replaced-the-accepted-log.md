@@ -8,8 +8,9 @@ Date: 2027-01-09. Commit: 7873316. Status: current.
 
 **Cause.** A restoration took any head with a higher checkpoint, although that head was older than the validator's own.
 
-**Fix.** A head that the validator's own excludes is not heard from a key that is not in force. From any other peer it stops the validator before a restoration begins, and the folder stays as it is.
+**Fix.** A head that the validator's own excludes stops it before a restoration begins, and the folder stays as it is.
+That did not save a validator with an empty disk, which took a re-keyed survivor's checkpoint and then stopped the others. So keys that are not in force again give only blocks.
 
-**Tests.** `TestACheckpointOfALogThatWasGivenUpReplacesNothing` and `TestAKeyThatIsNotYetInForceGivesOnlyWhatProvesItself` failed without it. On real processes the three now keep their log, and go on.
+**Test.** `TestACheckpointOfALogThatWasGivenUpReplacesNothing` failed without it.
 
-**Cost.** A survivor whose key is still in force can stop validators of the accepted log, as its blocks did before. So empty its folder before it is started.
+**What remains.** A survivor whose key is still in force stops validators of the accepted log, and one with an empty disk can take its log. Both logs have true seals, so the guide has such a survivor start on an empty folder.

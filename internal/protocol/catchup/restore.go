@@ -48,7 +48,6 @@ func newRestoration(r *Replica, now time.Time, head *chain.Head) *restoration {
 		replica: r, target: target, newest: head, progressed: now, nextPoll: now.Add(r.config.Timing.Seal),
 		pieces: newFetcher(r, restoreWindow, 0), heads: newFetcher(r, 1, 0), sides: map[ledger.ValidatorID]bool{},
 	}
-	s.pieces.sources.include(head.Roster.Fleet, r.config.Self) // one that has joined since may be alone in having the checkpoint
 	s.pieces.add(&task{
 		request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: target.Height} },
 		accept:  s.acceptManifest,

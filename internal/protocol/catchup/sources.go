@@ -59,15 +59,6 @@ func newSources(r *Replica) *sources {
 	return s
 }
 
-// include puts further peers after those that it has.
-func (s *sources) include(fleet []ledger.ValidatorID, self ledger.ValidatorID) {
-	for _, id := range fleet {
-		if id != self && !slices.ContainsFunc(s.all, func(peer source) bool { return peer.id == id }) {
-			s.all = append(s.all, source{id: id})
-		}
-	}
-}
-
 // expected is how long a source should take over one more request. Another region must be three times
 // as quick to be worth its bandwidth.
 func (s *sources) expected(peer *source) time.Duration {

@@ -1,24 +1,21 @@
 package mesh
 
 import (
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // successors are the keys that logged amendments will give to validators of the fleet. A validator may be alone in having the
-// block that brings its new key into force. So a peer that dials it accepts that key, and takes from it only blocks, checkpoints and
-// later heads, which prove themselves. A successor cannot dial in, or one that is started early could displace the validator.
+// block that brings its new key into force. So a peer that dials it accepts that key, and takes only blocks from it, which prove
+// themselves. A successor cannot dial in, or one that is started early could displace the validator.
 type successors struct {
-	keys    map[keys.Public]wire.Peer
-	inForce *ledger.Roster
-	shown   *ledger.Roster // see Show; nil unless it is ahead of the roster in force
+	keys  map[keys.Public]wire.Peer
+	shown *ledger.Roster // see Show; nil unless it is ahead of the roster in force
 }
 
 func successorsOf(inForce, pending, shown *ledger.Roster) *successors {
-	next := &successors{keys: map[keys.Public]wire.Peer{}, inForce: inForce}
+	next := &successors{keys: map[keys.Public]wire.Peer{}}
 	add := func(later *ledger.Roster, among []ledger.ValidatorID) {
 		for _, id := range among {
 			if later.Has(id) && (!inForce.Has(id) || later.Validators[id].Identity != inForce.Validators[id].Identity) {
@@ -69,23 +66,6 @@ func (h *hub) whereabouts(id ledger.ValidatorID) (known []*ledger.Validator) {
 
 // heeds reports whether a message that came under a key may be delivered.
 func (h *hub) heeds(peer wire.Peer, key keys.Public, m wire.Message) bool {
-	if !h.succeeds(peer, key) {
-		return true
-	}
-	switch m := m.(type) {
-	case *wire.Blocks, *wire.Refusal, *wire.Manifest, *wire.Chunk:
-		return true
-	case *wire.Status: // one that is level would count towards the quorum that resumes
-		return m.Head != nil && h.successors.Load().inForce.Former(m.Head.Header.Roster) == nil && !h.excludes(&m.Head.Header)
-	}
-	return false
-}
-
-// excludes reports whether a header cannot be of this validator's log, as when the scheme has gone on without the survivor.
-func (h *hub) excludes(header *proof.Header) bool {
-	if h.head == nil {
-		return false
-	}
-	own := h.head()
-	return own != nil && chain.PlaceOf(&own.Head.Header).Excludes(header)
+	_, blocks := m.(*wire.Blocks)
+	return blocks || !h.succeeds(peer, key)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
@@ -22,6 +23,14 @@ const maxCopies = 16
 // numbered returns the name of an export's nth copy. There are several if runs have left different ones.
 func numbered(export string, n int) string {
 	return strings.TrimSuffix(fmt.Sprint(earlierOf(export), "-", n), "-1")
+}
+
+// copied returns the exports that can have copies. A pipe has none.
+func (f Files) copied() []string {
+	return slices.DeleteFunc(f.growing(), func(export string) bool {
+		info, err := os.Stat(export)
+		return export == "" || err == nil && !info.Mode().IsRegular()
+	})
 }
 
 // keepEarlier copies a file that is about to be emptied, and notes where.
@@ -91,11 +100,11 @@ func copyOver(to, from string) error {
 // settleEarlier drops the copies after a success, unless a follower was ended before it had come as far. After a failure it puts
 // back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
 func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures error) {
-	for _, path := range o.Files.growing() {
+	for _, path := range o.Files.copied() {
 		for n := 1; n <= maxCopies; n++ {
 			earlier := numbered(path, n)
 			kept, err := os.Stat(earlier)
-			if path == "" || err != nil {
+			if err != nil {
 				continue
 			}
 			written, _ := os.Stat(path)

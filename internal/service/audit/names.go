@@ -95,11 +95,9 @@ func (o *Options) written() (names []string) {
 			names = append(names, ownerOf(resolve(export, maxLinks)))
 		}
 	}
-	for _, export := range o.Files.growing() {
-		if info, err := os.Stat(export); export != "" && (err != nil || info.Mode().IsRegular()) {
-			for n := 1; n <= maxCopies; n++ {
-				names = append(names, numbered(export, n), numbered(export, n)+draftSuffix)
-			}
+	for _, export := range o.Files.copied() {
+		for n := 1; n <= maxCopies; n++ {
+			names = append(names, numbered(export, n), numbered(export, n)+draftSuffix)
 		}
 	}
 	if draft := draftOf(o.Files.Balances); draft != "" {

@@ -221,3 +221,15 @@ func TestOlderProgressIsNotSparedWhatALaterRunSent(t *testing.T) {
 		t.Errorf("from the same progress, the pipe got %d bytes, and then %d in two runs", len(first), len(again))
 	}
 }
+
+func TestAPipeHasNoCopyToDelete(t *testing.T) {
+	t.Chdir(t.TempDir())
+	write(t, "y.before-audit", "the input")
+	o := Options{Files: Files{History: "y"}}
+	if err := errors.Join(syscall.Mkfifo("y", 0o600), o.settleEarlier(true, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat("y.before-audit"); err != nil {
+		t.Error(err)
+	}
+}
