@@ -563,3 +563,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [631: tests of the store assumed where segments end](bug-631-segments-end-at-random.md)
 - [660: the retry of an old memo stayed pending after the switch](bug-660-a-retry-was-pending-after-the-switch.md)
 - [632: a count of the console's requests ended on a tick](bug-632-a-count-ended-on-a-tick.md)
+- [683: a late survivor's checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md)
