@@ -11,6 +11,9 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 **What failed.** At first `pay` refused such a file by itself. A clerk whose file e0575b3 had paid then trimmed it, and paid again. `pay` now leaves this fault to the gateway, but only where e0575b3 could have paid.
 A model that tested the fix also saw a paid payment get `AC01` once it was padded, and the directory reject the trimmed copy for good. Space is now checked before routing, and such a copy is compared with a hold or a transfer alike.
 
+It also had e0575b3 pay part of such a file. The rest got `AC01`, and the trimmed file paid all of it. A gateway that meets such a paid row now claims the trimmed copy's key, which then gets `AM05`:
+`TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed`.
+
 **Test.** `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` fails without the fix.
 
 **Cost.** A sender that pads such accounts must trim them.

@@ -7,8 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 )
 
 func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
@@ -67,4 +70,16 @@ func TestATxIDBesideAUETRIsTheSameWithAnySpace(t *testing.T) {
 		want(t, "another payment", b.send(t, b.payer, payment(other)).statuses(), "RJCT AM05")
 		b.begin(t, b.payer, payment("NOTPROVIDED "))
 	}
+}
+
+func TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--protocol=3") // whose keys are plain hashes
+	scheme, padded := iso20022.SchemeOf(b.Genesis), sample(t, "pain.001", "0:85", "0:85 ")
+	file, _ := scheme.Read([]byte(padded), time.Now())
+	old := transfer(0, "0:90", "1:85", 1)
+	old.Key = file.Transactions[0].Entry.Key
+	pay(t, b.payer, old)
+	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AC01 RJCT AC01")
+	want(t, "the trimmed file", b.insist(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 ACSC")
 }

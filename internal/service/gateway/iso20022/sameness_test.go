@@ -174,3 +174,12 @@ func TestAFileWithAPaddedAccountThatNoReleasePaysIsFaulty(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaddedNotProvidedIsNoIdentifier(t *testing.T) {
+	for id, sound := range map[string]bool{notProvided: true, notProvided + " ": false} {
+		message := regexp.MustCompile("<RtrId>[^<]*").ReplaceAllString(sample(t, "pacs.004"), "<RtrId>"+id)
+		if got := read(t, message, now)[0]; !got.Identified || (got.Fault == nil) != sound {
+			t.Errorf("with %q it is %+v", id, got)
+		}
+	}
+}

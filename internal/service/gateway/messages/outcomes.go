@@ -51,6 +51,36 @@ func (x *exchange) lookUpUnsubmitted(ctx context.Context) {
 	})
 }
 
+// barTrimmedCopies takes the Unpadded key of what e0575b3 has logged with space around an account. The rest of such a file is now
+// rejected, so its sender will trim all of it. A transaction stays pending until that is done.
+func (x *exchange) barTrimmedCopies(ctx context.Context) {
+	var indexes []int
+	for i, t := range x.open {
+		if t.PaddedAccount && t.CommonKey() != t.Entry.Key && x.outcomes[i].isCopy() {
+			indexes = append(indexes, i)
+		}
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	var results []client.Result
+	if n, err := x.naming(overtime); err == nil {
+		claims := make([]ledger.Entry, len(indexes))
+		for k, i := range indexes {
+			keys := n.spellings(x.transactions[i].Unpadded)
+			claims[k] = ledger.Entry{Kind: ledger.Claim, Key: keys[0], Condition: &ledger.Condition{Free: keys[1:], Era: n.era}}
+		}
+		results, _ = x.payments.CommitBy(overtime, time.Time{}, claims)
+	}
+	for k, i := range indexes {
+		if k >= len(results) || results[k].Position == 0 {
+			x.outcomes[i] = outcome{}
+		}
+	}
+}
+
 // hasUndecidedCopy reports whether a transaction is pending, and one of its keys is logged or on its way.
 func (x *exchange) hasUndecidedCopy() bool {
 	for i := range x.open {
@@ -65,6 +95,7 @@ func (x *exchange) hasUndecidedCopy() bool {
 // has one question of its own at the validators, however large it is. More would be refused once the client had too many.
 func (x *exchange) noteAll(ctx context.Context) {
 	x.lookUpUnsubmitted(ctx)
+	x.barTrimmedCopies(ctx)
 	var distant []uint64 // where copies are logged that only validators can show, in the order in which they are needed
 	floor := x.History.Floor()
 	for i := range x.open {
