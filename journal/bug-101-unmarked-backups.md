@@ -64,3 +64,6 @@ The cost is that a fleet which is stopped, copied to new disks and upgraded in o
 - Its file system has no times of birth, or it is from before the folder's first block, and so equals what `node create` makes.
 - `cp -a` has written it over the very files that it was taken from, with no segment begun since. That leaves the times that `chgrp -R` does.
 - It was taken within seconds of its newest segment's start, and is moved into place.
+
+**An amended second log.** A model that tested the fix found that validators go on if any amendment is in force before a gateway shows its seal. That gateway still stops, with the proof.
+Taking a former roster's seal while it stands under the present one might mend that, and has not been tried. `TestALateSealStopsASecondLogThatHasBeenAmended` is expected to fail.

@@ -14,3 +14,4 @@ That did not save a validator with an empty disk, which took a re-keyed survivor
 **Test.** `TestACheckpointOfALogThatWasGivenUpReplacesNothing` failed without it.
 
 **What remains.** A survivor whose key is still in force stops validators of the accepted log, and one with an empty disk can take its log. Both logs have true seals, so the guide has such a survivor start on an empty folder.
+`TestAPeerWithAnAbandonedLogStopsNobody` is expected to fail. No fix of that was tried.

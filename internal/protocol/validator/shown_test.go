@@ -160,3 +160,44 @@ func TestALockOnTheSuccessorOfAnAbandonedBlockBindsNobody(t *testing.T) {
 		t.Errorf("its vote is %+v", vote)
 	}
 }
+
+func TestALateSealStopsASecondLogThatHasBeenAmended(t *testing.T) {
+	stops := func(amended bool) bool {
+		fleet := newFleet(1, 4)
+		s, n := restarted(t, fleet, 0), fleet.Network
+		if !s.resumes() {
+			t.Fatal("it has not resumed")
+		}
+		writer := n.Writer(0, 1)
+		s.forks(testnet.Content{Rounds: 9, Bundles: []*ledger.Bundle{writer.Swap}})
+		if amended {
+			s.forks(testnet.Content{Bundles: []*ledger.Bundle{writer.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Threshold: 4}))}})
+		}
+		for s.plan().Epoch < 2 {
+			s.forks(idle(fleet, 9))
+		}
+		s.show(lostSeal(3))
+		return s.forks(idle(fleet, 1))
+	}
+	if !stops(false) {
+		t.Error("it goes on even without an amendment")
+	}
+	expected.Require(t, stops(true), "it goes on")
+}
+
+func TestAPeerWithAnAbandonedLogStopsNobody(t *testing.T) {
+	accepted, abandoned := newFleet(1, 4), newFleet(1, 4)
+	accepted.Commit(idle(accepted, 9))
+	for range 6 {
+		abandoned.Commit(idle(abandoned, 1))
+	}
+	s := restarted(t, accepted, 0)
+	s.hear(3, &wire.Status{Head: abandoned.State.Head()})
+	peer, request := s.asked()
+	s.Receive(s.now, wire.ToValidator(peer), &wire.Blocks{Request: request.Request, Height: abandoned.State.Height(), Blocks: abandoned.Blocks[request.From-1:]})
+	var effects Effects
+	for end := s.now.Add(s.timing().Heartbeat); effects.Fatal == nil && s.now.Before(end); s.now = s.now.Add(s.timing().Fetch) {
+		effects, _ = s.Step(s.now)
+	}
+	expected.Require(t, effects.Fatal == nil, "it stops: %v", effects.Fatal)
+}
