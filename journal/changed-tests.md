@@ -531,3 +531,6 @@ Another model, which wrote none of these changes, read them.
 `TestLeadersAreReplaced` and `TestDeadCommitteeIsFencedAndOthersStandIn` are unchanged, and still run together on eight cores. CI now runs them while no other stage does.
 Their one failure in CI was the product's ([600](bug-600-a-past-outage-kept-deadlines-long.md)). But afterwards two separate networks once stood still for 1.6 s at the same moment, on a busy machine.
 The shared disk is the likely cause, and that was not proved. It costs CI about 20 s.
+
+A second reader found the tests, their limits and their cores the same, and ran the stage by itself. It is **less strict** in effect: CI no longer times receipts beside a busy disk.
+The same reader found `TestWatchingTheFullFleetIsCheap` as strict after [632](bug-632-a-count-ended-on-a-tick.md): its periods are 1 ns earlier, with the same limits.
