@@ -66,4 +66,5 @@ The cost is that a fleet which is stopped, copied to new disks and upgraded in o
 - It was taken within seconds of its newest segment's start, and is moved into place.
 
 **An amended second log.** A model that tested the fix found that validators go on if any amendment is in force before a gateway shows its seal. That gateway still stops, with the proof.
-Taking a former roster's seal while it stands under the present one might mend that, and has not been tried. `TestALateSealStopsASecondLogThatHasBeenAmended` is expected to fail.
+They now take a former roster's seal while it stands under the present one. `TestALateSealStopsASecondLogThatHasBeenAmended` failed without that.
+Its case of a replaced signer is expected to fail, since that seal could be a thief's. A seal under an amendment that the second log has passed over stops nobody either.

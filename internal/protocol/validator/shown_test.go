@@ -162,7 +162,7 @@ func TestALockOnTheSuccessorOfAnAbandonedBlockBindsNobody(t *testing.T) {
 }
 
 func TestALateSealStopsASecondLogThatHasBeenAmended(t *testing.T) {
-	stops := func(amended bool) bool {
+	stops := func(rekeyed bool) bool {
 		fleet := newFleet(1, 4)
 		s, n := restarted(t, fleet, 0), fleet.Network
 		if !s.resumes() {
@@ -170,9 +170,12 @@ func TestALateSealStopsASecondLogThatHasBeenAmended(t *testing.T) {
 		}
 		writer := n.Writer(0, 1)
 		s.forks(testnet.Content{Rounds: 9, Bundles: []*ledger.Bundle{writer.Swap}})
-		if amended {
-			s.forks(testnet.Content{Bundles: []*ledger.Bundle{writer.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Threshold: 4}))}})
+		amendment := &ledger.Amendment{Threshold: 4}
+		if rekeyed {
+			v, _, _ := n.Validator(101)
+			amendment.Validators = []ledger.Change{{ID: 1, Validator: v}}
 		}
+		s.forks(testnet.Content{Bundles: []*ledger.Bundle{writer.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), amendment))}})
 		for s.plan().Epoch < 2 {
 			s.forks(idle(fleet, 9))
 		}
@@ -180,7 +183,7 @@ func TestALateSealStopsASecondLogThatHasBeenAmended(t *testing.T) {
 		return s.forks(idle(fleet, 1))
 	}
 	if !stops(false) {
-		t.Error("it goes on even without an amendment")
+		t.Error("it goes on although no key has been replaced")
 	}
 	expected.Require(t, stops(true), "it goes on")
 }

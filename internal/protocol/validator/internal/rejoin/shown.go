@@ -44,9 +44,9 @@ func (r *Rejoiner) behindOutside() bool {
 	return behind
 }
 
-// shownSeal returns nil once the log has left the roster that made it, whose keys may be a thief's.
+// shownSeal returns nil once the log has retired so many of its signers' keys that it may be a thief's.
 func (r *Rejoiner) shownSeal() *proof.Sealed {
-	if r.shown == nil || !r.shown.Roster.DescendsFrom(r.env.Log.Roster()) {
+	if r.shown == nil || !r.shown.Roster.DescendsFrom(r.env.Log.Roster()) && !r.shown.StandsUnder(r.env.Log.Roster()) {
 		return nil
 	}
 	return r.shown.Sealed
@@ -54,7 +54,7 @@ func (r *Rejoiner) shownSeal() *proof.Sealed {
 
 // Later returns the roster of a seal that has been shown, while the validator is not current and its log has not come to that roster. Otherwise it is nil.
 func (r *Rejoiner) Later() *ledger.Roster {
-	if r.current || r.shownSeal() == nil || r.shown.Roster.Hash == r.env.Log.Roster().Hash {
+	if r.current || r.shownSeal() == nil || r.env.Log.Roster().Former(r.shown.Roster.Hash) != nil {
 		return nil
 	}
 	return r.shown.Roster
@@ -81,7 +81,11 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 	if h.Height <= from.Height || from.Excludes(h) || !news && r.rivalOf(h) == nil {
 		return
 	}
-	sealer := chain.SealerFrom(r.env.Scheme, r.env.Log.Roster(), m.Head, m.Amendments)
+	roster := r.env.Log.Roster()
+	if m.Head.StandsUnder(roster) {
+		roster = chain.RosterOf(roster, h)
+	}
+	sealer := chain.SealerFrom(r.env.Scheme, roster, m.Head, m.Amendments)
 	if sealer == nil {
 		return
 	}
