@@ -284,7 +284,7 @@ func (r *Replica) note(kind, format string, args ...any) {
 // errAstray says that the log which the fleet now seals does not pass through a block that this validator holds.
 func errAstray(height uint64) error {
 	return fmt.Errorf("two logs differ at block %d: the fleet has gone on from older disks, or retired keys have sealed one; "+
-		"if that recurs, keep this validator's folder, and start it on an empty one", height)
+		"if that recurs, stop the validators whose log the scheme has given up, keep their folders, and start only those on empty ones", height)
 }
 
 // verify checks that a block is whole, and sealed by the roster that it names. That does not make it a block of this log.
