@@ -15,3 +15,4 @@ Without a UETR, all that have such a `NOTPROVIDED` share one key, so a second go
 
 **Cost.** One claim for each such transaction. Two transactions can no longer have identifiers that differ only in space.
 What e0575b3 logged has no such claim, and is recognised only with the same space, as its guide said.
+The part "never sent padded again" of `TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed` is expected to fail.

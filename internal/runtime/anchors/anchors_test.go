@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -72,4 +73,19 @@ func TestTwoStartsOnAClockBeforeGenesisLoseNoDate(t *testing.T) {
 			t.Errorf("at %v it is as of %v: %v", time.Now(), got.AsOf, err)
 		}
 	})
+}
+
+func TestAnAnchorThatIsDeletedIsWrittenAgain(t *testing.T) {
+	roster, path := testnet.New(testnet.Shape{Committees: 1}).Roster, filepath.Join(t.TempDir(), "roster.json")
+	synctest.Test(t, func(t *testing.T) {
+		keeper, trust := anchors.Keeper{Path: path, Log: slog.New(slog.DiscardHandler)}, proof.Trust{Roster: roster, AsOf: time.Now()}
+		keeper.Keep(trust)
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		keeper.Keep(trust)
+	})
+	_, err := os.Stat(path)
+	expected.Require(t, err == nil, "that it is back after a minute is %t", err == nil)
 }

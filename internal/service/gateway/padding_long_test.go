@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 )
 
@@ -82,4 +83,12 @@ func TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed(t *testing
 	pay(t, b.payer, old)
 	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AC01 RJCT AC01")
 	want(t, "the trimmed file", b.insist(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 ACSC")
+
+	t.Run("never sent padded again", func(t *testing.T) {
+		file, _ := scheme.Read([]byte(sample(t, "pain.001", "SUPPLIERS", " OTHERS")), time.Now())
+		old.Key = file.Transactions[0].Entry.Key
+		pay(t, b.payer, old)
+		got := b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "OTHERS")).statuses()
+		expected.Require(t, got == "RJCT AM05 ACSC", "the trimmed file gets %s", got)
+	})
 }
