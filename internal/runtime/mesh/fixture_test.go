@@ -131,7 +131,11 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t}
 	f.Network = testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 		for i := range g.Validators {
-			f.listeners = append(f.listeners, listen(t, "127.0.0.1:0"))
+			host := "127.0.0.1"
+			if i == 1 { // which tests stop and start again
+				host = testnet.Loopback()
+			}
+			f.listeners = append(f.listeners, listen(t, host+":0"))
 			g.Validators[i].Address = f.listeners[i].Addr().String()
 		}
 	}})

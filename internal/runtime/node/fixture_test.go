@@ -3,13 +3,10 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -97,18 +94,9 @@ func eventually(t *testing.T, what string, condition func() bool) {
 	}
 }
 
-// loopback returns an address that nothing else is likely to use, so that a port stays free until the node takes it.
-// Only Linux answers on all of 127/8.
-func loopback() string {
-	if runtime.GOOS != "linux" {
-		return "127.0.0.1"
-	}
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))
-}
-
 func freeAddresses(t *testing.T) (addresses [2]string) {
 	for i := range addresses {
-		l, err := net.Listen("tcp", loopback()+":0")
+		l, err := net.Listen("tcp", testnet.Loopback()+":0")
 		must(t, err)
 		defer l.Close()
 		addresses[i] = l.Addr().String()
