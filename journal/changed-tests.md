@@ -534,3 +534,4 @@ The shared disk is the likely cause, and that was not proved. It costs CI about 
 
 A second reader found the tests, their limits and their cores the same, and ran the stage by itself. It is **less strict** in effect: CI no longer times receipts beside a busy disk.
 The same reader found `TestWatchingTheFullFleetIsCheap` as strict after [632](bug-632-a-count-ended-on-a-tick.md): its periods are 1 ns earlier, with the same limits.
+So are the mesh's tests after [633](bug-633-a-stopped-validators-port-was-taken.md), which changes only one validator's address.
