@@ -20,6 +20,9 @@ func (l *loop) testify() {
 	if testimony == nil {
 		return
 	}
+	progress := l.Progress()
+	progress.State = Learning // so that nobody takes it for ready meanwhile
+	l.publish(progress)
 	l.pool.DropBundles()
 	l.pool.Keep(fleet)
 	l.pool.Send(testimony, fleet...)

@@ -564,3 +564,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [660: the retry of an old memo stayed pending after the switch](bug-660-a-retry-was-pending-after-the-switch.md)
 - [632: a count of the console's requests ended on a tick](bug-632-a-count-ended-on-a-tick.md)
 - [683: a late survivor's checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md)
+- [633: another process took the port of a validator that a test had stopped](bug-633-a-stopped-validators-port-was-taken.md)

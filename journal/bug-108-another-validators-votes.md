@@ -28,8 +28,10 @@ The scrub stops the validator at a block of an unknown roster, or one that the n
 **Blocks between two holes.** Filling the upper hole has always stopped the validator. The scrub now also compares blocks across a hole, by their times, positions and the subtrees that both ancestries name:
 `TestBlocksOfTwoLogsAreToldApartAcrossAHole`.
 
-**What remains** leaves no sign on the disk: an earlier program's segment that is moved, and not copied, into a marked folder in place of its own;
+**What remains** is an earlier program's segment that is moved, and not copied, into a marked folder in place of its own;
 and blocks of a second log below a hole that nobody can fill, if no block above has a hash that covers them alone.
 Neighbours in one committee write the same kinds of record for the same instances, so either could have written such a segment. Doubting every unlabelled one would make a blackout during an upgrade need an operator.
 `TestAnothersUnlabelledJournalVouchesForNoVotes` is expected to fail.
 It also passes beside the own segment, if its number is higher.
+
+A model that checked this found a sign that is not used yet: in 41 of 60 swaps the segment's first height did not follow its predecessor's last, and in none of 60 controls. False alarms after restores or damage were not tried.

@@ -23,10 +23,11 @@ The refusal's message names this cause too, and [the guide](../docs/recovery.md#
 And a seal was verified from the validator's present roster, which failed if both logs had amendments of their own. It now begins at the last that they share. So a thief of a retired quorum's keys could learn headers, which every receipt shows too.
 
 **A third was in the fix of 101,** and needed no rotation. A gateway stopped at the nearest validator's proof, before those 40 ms away had its seal, so they went on (4 runs of 6).
-A contradicted client now sends its seal to the whole fleet, and keeps its connections for 5 s (`client/testimony.go`). It takes no work meanwhile. `TestAContradictedClientStillShowsItsSealToASlowerValidator` fails without that.
+A contradicted client now sends its seal to the whole fleet, and keeps its connections for 5 s (`client/testimony.go`). It takes no work meanwhile, and is not ready: at first `/readyz` still passed, which only its finder's script checks. `TestAContradictedClientStillShowsItsSealToASlowerValidator` fails without that.
 
 **Still open.** As in 102, pruning may leave no block that the client can compare and verify. And a folder that e0575b3 wrote last has no seal, so a gateway that is refused from its first start on can show none.
-`TestAWriterThatHasOnlyACursorHasASealToShow` is expected to fail. Answering a bare hash would tell any stranger any header.
+`TestAWriterThatHasOnlyACursorHasASealToShow` is expected to fail. Answering a bare hash with a header would tell any stranger any header.
+A model that checked this named a fix that is untried: validators say only that the hash is not theirs, and f+1 such words stop the gateway, without a proof.
 
 **Tests.** `TestARefusedClientLearnsOfASecondLogAndNothingElse`, `TestARefusedClientsSealReachesAValidatorThatMayBeBehind`, `TestAContradictionReachesBothSidesWhateverTheirAmendments` and, with real programs, `TestAGatewayWhoseRotationWasLostFindsTheSecondLog`. The finder's script passes.
 

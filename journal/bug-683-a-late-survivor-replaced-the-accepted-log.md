@@ -15,3 +15,5 @@ That did not save a validator with an empty disk, which took a re-keyed survivor
 
 **What remains.** A survivor whose key is still in force stops validators of the accepted log, and one with an empty disk can take its log. Both logs have true seals, so the guide has such a survivor start on an empty folder.
 `TestAPeerWithAnAbandonedLogStopsNobody` is expected to fail. No fix of that was tried.
+
+A model that checked this found that one liar with the abandoned log can do the same, while that log is the longer. It named a fix that is untried: after `--trust-journal` or a sealed nonce, shun such a peer, and stop only at f+1. Empty disks would stay exposed.

@@ -19,3 +19,12 @@ Commit 7265211 was compared in the same way. Each run was followed by `tidewater
 | 7265211 | 107, 109, 101 | 105, 110, 114 | 147, 113, 198 | 245, 261, 225 | 44, 47, 47 |
 
 Waits and CPU overlap. The 2 to 5 s more of wall time lie outside the load, and were not traced.
+
+Commit 5c9d5c7 was compared as 7265211 was. The machine's host was busy during the last two pairs, so only the first compares like with like.
+
+| Commit | p99 through the library | p99 through gateways | CPU of both, in seconds | Wall time of both | Seconds that cores waited for the host |
+|---|---|---|---|---|---|
+| e0575b3 | 107, 105, 130 | 108, 284, 174 | 246, 239, 263 | 45, 42, 42 | 1, 79, 144 |
+| 5c9d5c7 | 104, 389, 162 | 105, 280, 138 | 245, 287, 279 | 48, 50, 49 | 0, 419, 169 |
+
+No answer was missing or wrong. The run through gateways took 3 to 4 s longer each time, outside the load.
