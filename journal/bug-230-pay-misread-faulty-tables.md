@@ -26,3 +26,5 @@ Two cells may be one number if no quote parts them, they read as people write an
 **Further forms.** A model that tested `pay` had 1 paid for `1,200.00 Invoice 7`, and 200 for an unquoted `Bonus of 1,200` before the amount. The first is refused now, and the second if rows are uneven
 (`TestTheEndOfANumberInAnEarlierCellIsNoAmount`). Another showed that any later digit defeated the rule, as in `1,200 EUR Invoice 7`; cents, `,000` or a currency now decide by themselves. So do three digits before a space and any word or sign, as in `1,200 Invoice 7`, which also costs `950,120 Quay Street 3` its quotes.
 `12,5000` still passes, like any amount before a numbered reference.
+
+A model that tested the last of these rules found that `1,200.00-INV7` still paid 1. Anything but a digit or a point may now follow the cents.

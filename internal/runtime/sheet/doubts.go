@@ -33,7 +33,7 @@ var (
 	// oneNumber is as people write amounts: 1,200 and 1,200.00 Swedish kronor and 12,50 € and 12,-.
 	oneNumber = regexp.MustCompile(`^((\d{1,3},\d{3}|\d+,000)(\.\d*)?\D*|\d+,(\d\d?|\p{Pd}+)(\D{0,4}|\pZ+[^\d\pZ]+|(\D*[^\d\pL])?` + currency + `\D*))$`)
 	// surelyOne begins so much like an amount that nothing after it matters.
-	surelyOne = regexp.MustCompile(`^(\d{1,3},\d{3}\.\d\d[\pZ\p{Sc}]|\d+,000(\pZ|$)|\d{1,3},\d{3}\pZ+[^\d\pZ]|(\d{1,3},\d{3}|\d+,\d\d)\pZ*` + currency + `)`)
+	surelyOne = regexp.MustCompile(`^(\d{1,3},\d{3}\.\d\d[^\d.]|\d+,000(\pZ|$)|\d{1,3},\d{3}\pZ+[^\d\pZ]|(\d{1,3},\d{3}|\d+,\d\d)\pZ*` + currency + `)`)
 	// oddNumber, such as 250000,101, is far more often two cells.
 	oddNumber = regexp.MustCompile(`^\d+,\d{1,3}(\.\d*)?\D{0,4}$`)
 	// textWithNumber ends in one that has a comma.

@@ -93,6 +93,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000", "12,50 € brutto", "12,50euros",
 		"12,50 Swedish kronor", "12,- € brutto", "12,5euros", "1,200.00 Invoice 7",
 		"1,200 EUR Invoice 7", "1,000 Invoice 7", "1,200.00€ Invoice 7", "12,50 EUR Invoice 7", "1,200 Invoice 7", "1,200 #7", "1,200 (March 2027)",
+		"1,200.00-INV7",
 	} {
 		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
