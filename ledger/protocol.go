@@ -15,9 +15,10 @@ const (
 	Protocol3 Protocol = 3
 	Protocol4 Protocol = 4
 	Protocol5 Protocol = 5
+	Protocol6 Protocol = 6
 
 	FirstProtocol  = Protocol3
-	LatestProtocol = Protocol5
+	LatestProtocol = Protocol6
 )
 
 // ErrOutdated marks a network, a folder or a receipt of a protocol that this program does not know yet.
