@@ -73,7 +73,7 @@ var needFaults = map[string][]string{
 }
 
 const (
-	formatVersion        = 5
+	formatVersion        = 6
 	nonceSize, maxHailed = 16, 64
 )
 
