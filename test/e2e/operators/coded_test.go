@@ -135,15 +135,12 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	c.Run("audit", "--file", c.path("backup.raw")).Must(t)
 }
 
-// Validators 0 to 6 are the archives of a network of protocol 3, which -founder may run. After the switch, the earlier blocks stay
+// Validators 0 to 6 are the archives of a network of protocol 3, which the previous release runs. After the switch, the earlier blocks stay
 // with them, and the later ones are coded. An amendment needs enough of both.
 func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
 	t.Parallel()
-	flags := append(slices.Clip(sixteen), "--reserves", "1")
-	if *foundingProgram == "" {
-		flags = append(flags, "--protocol", "3")
-	}
-	c := &changer{Network: e2e.StartProgram(t, cmp.Or(*foundingProgram, e2e.Binary(t)), flags...), t: t, dir: t.TempDir()}
+	founder, flags := e2e.Released(t, e2e.Previous), append(slices.Clip(sixteen), "--reserves", "1", "--protocol", "3")
+	c := &changer{Network: e2e.StartProgram(t, founder, flags...), t: t, dir: t.TempDir()}
 	setAll := func(validators []devnet.Validator, old, setting string) {
 		for _, v := range validators {
 			text, err := os.ReadFile(c.Dir.ValidatorConfig(v.ID))
@@ -155,7 +152,7 @@ func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
 	setAll(c.Validators[7:], "# segment_kib = 0", "segment_kib = 64")
 	c.Resume()
 	l := startLoad(t, c.Network)
-	l.auditor = cmp.Or(*foundingProgram, l.auditor)
+	l.auditor = founder
 	pruned := l.position()
 	c.awaitDropping(c.Validators[7:])
 	l.finish()

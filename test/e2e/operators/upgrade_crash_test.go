@@ -7,8 +7,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -21,12 +23,35 @@ import (
 
 var switchWrites = flag.Int("switch-writes", 24, "how many writes, from the old protocol's last header on, get a crash each")
 
-// A network switches to each protocol only once, so this one's program takes many more for known, all alike.
+// buildWired builds the program with a tripwire. A network switches to each protocol only once, so this program knows many more, all alike.
+func buildWired(t *testing.T) string {
+	dir, source := t.TempDir(), filepath.Join(e2e.Root(), "ledger", "protocol.go")
+	text, err := os.ReadFile(source)
+	check(t, err)
+	before, after, found := strings.Cut(string(text), "LatestProtocol = ")
+	if !found {
+		t.Fatalf("%s no longer sets LatestProtocol", source)
+	}
+	write := func(name, contents string) string {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte(contents), 0o600))
+		return filepath.Join(dir, name)
+	}
+	program, overlay := filepath.Join(dir, "tidewater"), write("overlay.json", fmt.Sprintf(`{"Replace": {%q: %q, %q: %q}}`,
+		source, write("protocol.go", before+"LatestProtocol = Protocol(200) // "+after),
+		filepath.Join(e2e.Root(), "cmd", "tidewater", "wired.go"),
+		write("wired.go", `package main; import _ "github.com/tidewater-ledger/tidewater/test/e2e/operators/tripwire"`)))
+	build := exec.Command("go", "build", "-C", e2e.Root(), "-buildvcs=false", "-overlay", overlay, "-o", program, "./cmd/tidewater")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return program
+}
+
 func TestAValidatorIsKilledAtEveryWriteOfASwitch(t *testing.T) {
 	t.Parallel()
-	program := buildVariant(t, 200, "test/e2e/operators/tripwire")
+	program := buildWired(t)
 	n := e2e.StartProgram(t, program, "--committees", "1", "--committee-size", "7", "--processors", "1", "--accounts", "200",
-		"--epoch", "1s", "--protocol", fmt.Sprint(ledger.FirstProtocol))
+		"--epoch", "1s", "--protocol", fmt.Sprint(ledger.LatestProtocol-1))
 	u, victims := &upgrader{changer: &changer{Network: n, t: t, dir: t.TempDir()}}, n.Validators[5:]
 	for i := range victims {
 		victims[i].Env = append(victims[i].Env, tripwire.Variable+"="+u.path("tripwire-%d", i))
@@ -35,7 +60,7 @@ func TestAValidatorIsKilledAtEveryWriteOfASwitch(t *testing.T) {
 	load := startLoad(t, n)
 	load.auditor = program
 	var switched []bool // for each crash, whether the folder was marked with the new protocol
-	for write, next := 1, ledger.FirstProtocol+1; write <= *switchWrites; next++ {
+	for write, next := 1, ledger.LatestProtocol; write <= *switchWrites; next++ {
 		submit, roster := u.approveSwitch(program, next)
 		for i := range victims {
 			u.await(victims[i].ID, "vote", func(s *validator.Status) bool { return s.Voting && s.Protocol == next-1 })

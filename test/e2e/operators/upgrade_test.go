@@ -4,7 +4,6 @@ package operators
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -26,40 +24,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-var (
-	foundingProgram = flag.String("founder", "", "an earlier release, which founds and loads the network that is to be upgraded")
-	maxWait         = flag.Duration("max-wait", 0, "how long a transfer may wait during an upgrade; only a quiet machine can be held to it")
-)
+var maxWait = flag.Duration("max-wait", 0, "how long a transfer may wait during an upgrade; only a quiet machine can be held to it")
 
-// buildVariant builds the program as if another protocol were the latest, and links some further packages of the module into it.
-// It can neither read nor write a later header.
-func buildVariant(t *testing.T, latest ledger.Protocol, packages ...string) string {
-	dir, source := t.TempDir(), filepath.Join(e2e.Root(), "ledger", "protocol.go")
-	text, err := os.ReadFile(source)
-	check(t, err)
-	before, after, found := strings.Cut(string(text), "LatestProtocol = ")
-	if !found {
-		t.Fatalf("%s no longer sets LatestProtocol", source)
-	}
-	imports := "package main\n"
-	for _, name := range packages {
-		imports += fmt.Sprintf("import _ %q\n", "github.com/tidewater-ledger/tidewater/"+name)
-	}
-	write := func(name, contents string) string {
-		check(t, os.WriteFile(filepath.Join(dir, name), []byte(contents), 0o600))
-		return filepath.Join(dir, name)
-	}
-	program, overlay := filepath.Join(dir, "tidewater"), write("overlay.json", fmt.Sprintf(`{"Replace": {%q: %q, %q: %q}}`,
-		source, write("protocol.go", fmt.Sprintf("%sLatestProtocol = Protocol(%d) // %s", before, latest, after)),
-		filepath.Join(e2e.Root(), "cmd", "tidewater", "variant.go"), write("variant.go", imports)))
-	build := exec.Command("go", "build", "-C", e2e.Root(), "-buildvcs=false", "-overlay", overlay, "-o", program, "./cmd/tidewater")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return program
-}
-
-// upgrader takes a local network from an old program to this one, by docs/upgrading.md.
+// upgrader takes a local network from the previous release to this program, by docs/upgrading.md.
 type upgrader struct {
 	*changer
 	old string
@@ -140,28 +107,13 @@ func (u *upgrader) verifies(file string, version ledger.Protocol) {
 	}
 }
 
-// A committee of seven has slack with one old program in it, so one validator can be forgotten.
-var upgradeShape = []string{"--committees", "1", "--committee-size", "7", "--processors", "2", "--accounts", "200", "--epoch", "3s"}
-
-// foundOld starts a network that runs the old program, after a spell on an earlier release if there is one.
+// foundOld has the previous release found a network. A committee of seven has slack with one old program in it, so one can be forgotten.
 func foundOld(t *testing.T) (*upgrader, *load) {
-	old := buildVariant(t, ledger.FirstProtocol)
-	n := e2e.StartProgram(t, cmp.Or(*foundingProgram, old), upgradeShape...)
+	old := e2e.Released(t, e2e.Previous)
+	n := e2e.StartProgram(t, old, "--committees", "1", "--committee-size", "7", "--processors", "2", "--accounts", "200", "--epoch", "3s")
 	u, load := &upgrader{&changer{Network: n, t: t, dir: t.TempDir()}, old}, startLoad(t, n)
 	u.keepReceipt(load)
-	if *foundingProgram == "" {
-		return u, load
-	}
-	u.await(0, "have a checkpoint", func(s *validator.Status) bool { return s.Epoch > 5 })
-	n.Kill(n.Processes()...)
-	for _, p := range n.Processes() {
-		p.Command[0] = old
-	}
-	n.Restart(n.Processes()...)
-	load.awaitProgress()
-	load.awaitProgress()
-	u.run("anchor", "--status", n.Validators[0].StatusURL).Must(t)
-	t.Logf("the longest wait across the restart of the whole fleet was %v", load.takeLongest())
+	u.await(0, "have a checkpoint", func(s *validator.Status) bool { return s.Epoch > uint64(n.Genesis.Params.CheckpointEpochs) })
 	return u, load
 }
 
@@ -190,20 +142,11 @@ func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 
 	submit := u.approve("switch", "--protocol", fmt.Sprint(ledger.LatestProtocol))
 	u.refuses("an old operator", "amend", "approve", u.path("switch.json"), "--genesis", u.Dir.Genesis(), "--key", u.Dir.OperatorKey(0))
-	for i := range u.Validators[:5] {
-		u.upgrade(&u.Validators[i], present)
-	}
-	u.refused(submit, errors.New("upgrade or start validators [5 6]"))
-	u.upgrade(&u.Validators[5], present)
-	u.upgrade(wavering, u.old)
-	u.upgrade(wavering, present)
-	u.judgeWaits(load, "replacing validators")
-	for i := range u.Gateways { // the authority's is forgotten
-		u.restart(&u.Gateways[i].Process, present, u.Gateways[i].URL)
-	}
-	u.judgeWaits(load, "replacing gateways")
-	u.await(straggler.ID, "say what it knows", func(s *validator.Status) bool { return s.Protocol == 3 && s.LatestProtocol == 3 })
-	u.await(0, "say what it knows", func(s *validator.Status) bool { return s.Protocol == 3 && s.LatestProtocol == ledger.LatestProtocol })
+	u.replacePrograms(load, submit, wavering)
+	founded := u.Genesis.Protocol
+	u.await(straggler.ID, "say what it knows", func(s *validator.Status) bool { return s.Protocol == founded && s.LatestProtocol == founded })
+	u.await(0, "say what it knows", func(s *validator.Status) bool { return s.Protocol == founded && s.LatestProtocol == ledger.LatestProtocol })
+	e2e.GoProgram(t, u.old, "audit", "--dir", string(u.Dir), "--validator", "0")().Must(t)
 
 	follower := &devnet.Process{Command: []string{u.old, "audit", "--dir", string(u.Dir), "--follow", "--patience", "2s"}, Log: u.path("follower.log")}
 	u.Restart(follower)
@@ -233,6 +176,28 @@ func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 	u.rollsBackTooLate("a gateway", &u.Gateways[0].Process)
 }
 
+// replacePrograms forgets the last validator and the authority's gateway. One of each kind goes back for a while, on a folder
+// that this program has written to.
+func (u *upgrader) replacePrograms(load *load, submit []string, wavering *devnet.Validator) {
+	present := e2e.Binary(u.t)
+	for i := range u.Validators[:5] {
+		u.upgrade(&u.Validators[i], present)
+	}
+	u.refused(submit, errors.New("upgrade or start validators [5 6]"))
+	u.upgrade(&u.Validators[5], present)
+	u.upgrade(wavering, u.old)
+	u.upgrade(wavering, present)
+	u.judgeWaits(load, "replacing validators")
+	for i := range u.Gateways {
+		u.restart(&u.Gateways[i].Process, present, u.Gateways[i].URL)
+	}
+	for _, program := range []string{u.old, present} {
+		load.awaitProgress()
+		u.restart(&u.Gateways[0].Process, program, u.Gateways[0].URL)
+	}
+	u.judgeWaits(load, "replacing gateways")
+}
+
 func (u *upgrader) rollsBackTooLate(what string, p *devnet.Process) {
 	u.t.Helper()
 	u.End(syscall.SIGTERM, p)
@@ -248,8 +213,8 @@ func (u *upgrader) rollsBackTooLate(what string, p *devnet.Process) {
 
 func (u *upgrader) checkReadersAcrossTheSwitch() {
 	check(u.t, os.WriteFile(u.path("served-later.json"), u.receipt(1), 0o600))
-	u.verifies(u.receipts[0], ledger.FirstProtocol)
-	u.verifies(u.path("served-later.json"), ledger.FirstProtocol)
+	u.verifies(u.receipts[0], u.Genesis.Protocol)
+	u.verifies(u.path("served-later.json"), u.Genesis.Protocol)
 	u.verifies(u.receipts[1], ledger.LatestProtocol)
 	e2e.GoProgram(u.t, u.old, "verify", "--genesis", u.Dir.Genesis(), u.receipts[0])().Must(u.t)
 	u.refuses("an old verifier", "verify", "--genesis", u.Dir.Genesis(), u.receipts[1])
