@@ -23,7 +23,7 @@ const gateway = "internal/service/gateway/"
 var layers = [][]string{
 	{"test/check", "cmd", "test/e2e"},
 	{"internal/lab/sim"}, // its cost model sends the benchmark's load
-	{"internal/lab/bench"},
+	{"internal/lab/bench", "internal/lab/memfleet"},
 	{"internal/lab/devnet"},
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/service/payfile", "internal/lab/liar"},
 	{gateway + "server"},
@@ -34,7 +34,7 @@ var layers = [][]string{
 	{gateway + "api", gateway + "deputy", gateway + "history", gateway + "iso20022", gateway + "tokens"},
 	{"client", "internal/runtime/node", "internal/service/audit"},
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
-	{"internal/lab/testdisk", "internal/lab/testlink", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape", "internal/runtime/sheet"},
+	{"internal/lab/testdisk", "internal/lab/testlink", "internal/lab/memnet", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape", "internal/runtime/sheet"},
 	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink", "internal/runtime/regulars", "internal/runtime/stamp"},
 	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/cores", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/garbage", "internal/runtime/hugepages", "internal/runtime/mounted", "internal/runtime/polite", "internal/runtime/release", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
@@ -52,7 +52,7 @@ var layers = [][]string{
 }
 
 // forTests must not be part of the program that handles money.
-var forTests = []string{"internal/lab/testdisk", "internal/lab/published", "internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "internal/lab/expected", "test/e2e"}
+var forTests = []string{"internal/lab/testdisk", "internal/lab/published", "internal/lab/sim", "internal/lab/liar", "internal/lab/testnet", "internal/lab/harm", "internal/lab/expected", "internal/lab/memnet", "internal/lab/memfleet", "test/e2e"}
 
 // testPrograms are the only other packages that may import those.
 var testPrograms = []string{"cmd/tidewater-sim", "cmd/tidewater-liar", "test/check"}

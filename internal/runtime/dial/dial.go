@@ -22,6 +22,9 @@ const (
 	remindEvery = 30 * time.Second
 )
 
+// Func opens a connection of a simulated network, whose writes never wait. Where it is nil, the system's sockets are used.
+type Func func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Dialer is safe for concurrent use.
 type Dialer struct {
 	socket              net.Dialer

@@ -24,7 +24,7 @@ const (
 // Serve accepts connections until Close.
 func (m *Mesh) Serve() {
 	for {
-		tcp, err := m.listener.AcceptTCP()
+		tcp, err := m.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // out of descriptors, most likely
@@ -44,13 +44,13 @@ func (m *Mesh) Serve() {
 	}
 }
 
-func (m *Mesh) refuse(tcp *net.TCPConn, why error) {
+func (m *Mesh) refuse(tcp net.Conn, why error) {
 	m.meter.refused.Add(1)
 	m.log.Debug("refused a connection", "from", tcp.RemoteAddr(), "error", why)
 	_ = tcp.Close()
 }
 
-func (m *Mesh) admit(tcp *net.TCPConn) error {
+func (m *Mesh) admit(tcp net.Conn) error {
 	defer m.lobby.leave(tcp)
 	s, err := newSocket(tcp, validatorPatience)
 	if err != nil {

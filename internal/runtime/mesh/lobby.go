@@ -38,7 +38,7 @@ var errRationed = errors.New("too many handshakes from one host")
 // so strangers who hold connections open cannot keep anyone else out.
 type lobby struct {
 	mu     sync.Mutex
-	byHost map[netip.Addr][]*net.TCPConn
+	byHost map[netip.Addr][]net.Conn
 	count  int
 	// Hosts share a fixed number of allowances, by a secret hash, so that no number of them uses more memory.
 	seed       maphash.Seed
@@ -53,7 +53,7 @@ type lobby struct {
 }
 
 func newLobby() *lobby {
-	l := &lobby{byHost: map[netip.Addr][]*net.TCPConn{}, seed: maphash.MakeSeed()}
+	l := &lobby{byHost: map[netip.Addr][]net.Conn{}, seed: maphash.MakeSeed()}
 	l.lastHost, l.own = map[keys.Public]netip.Addr{}, map[netip.Addr]*rate.Limiter{}
 	for i := range l.allowances {
 		l.allowances[i] = rate.NewLimiter(strangerRate, strangerBurst)
@@ -96,7 +96,7 @@ func (l *lobby) allowanceOf(host netip.Addr) *rate.Limiter {
 }
 
 // charge comes between a well-formed hello and the arithmetic of answering it, and waits for its turn.
-func (l *lobby) charge(c *net.TCPConn) error {
+func (l *lobby) charge(c net.Conn) error {
 	l.mu.Lock()
 	allowed := l.allowanceOf(hostOf(c)).Allow()
 	l.mu.Unlock()
@@ -112,16 +112,16 @@ func (l *lobby) charge(c *net.TCPConn) error {
 	return nil
 }
 
-func (l *lobby) holds(c *net.TCPConn) bool {
+func (l *lobby) holds(c net.Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Contains(l.byHost[hostOf(c)], c)
 }
 
-func hostOf(c *net.TCPConn) netip.Addr { return connlimit.HostOf(c.RemoteAddr()) }
+func hostOf(c net.Conn) netip.Addr { return connlimit.HostOf(c.RemoteAddr()) }
 
 // enter turns away a host that has spent its allowance, before anything more is spent on it.
-func (l *lobby) enter(c *net.TCPConn) error {
+func (l *lobby) enter(c net.Conn) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.allowanceOf(hostOf(c)).Tokens() < 1 {
@@ -140,8 +140,8 @@ func (l *lobby) enter(c *net.TCPConn) error {
 // loser returns the oldest connection of the host with the most. Members' hosts are spared while others have half of the lobby,
 // since strangers with one connection at each of many hosts would leave a member with the most. They are spared no longer than
 // that, or liars could keep out a member at a new address.
-func (l *lobby) loser() *net.TCPConn {
-	var most, mostOfStrangers []*net.TCPConn
+func (l *lobby) loser() net.Conn {
+	var most, mostOfStrangers []net.Conn
 	strangers := 0
 	for host, waiting := range l.byHost {
 		if len(waiting) > len(most) {
@@ -160,13 +160,13 @@ func (l *lobby) loser() *net.TCPConn {
 	return most[0]
 }
 
-func (l *lobby) leave(c *net.TCPConn) {
+func (l *lobby) leave(c net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.remove(c)
 }
 
-func (l *lobby) remove(c *net.TCPConn) {
+func (l *lobby) remove(c net.Conn) {
 	host := hostOf(c)
 	i := slices.Index(l.byHost[host], c)
 	if i < 0 {

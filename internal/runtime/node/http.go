@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
 )
 
 const (
@@ -37,7 +36,7 @@ func (n *node) serveHTTP() (stop func(), err error) {
 	if n.setup.HTTP == "" {
 		return func() {}, nil
 	}
-	listener, err := dial.Listen(n.ctx, n.setup.HTTP)
+	listener, err := n.options.Listen(n.ctx, n.setup.HTTP)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor, se
 	}
 	key, next := keyFile.Signers()
 	return client.Open(client.Options{
-		Genesis: g.Genesis, Processor: g.Processor, Key: key, NextKey: next, Landmark: landmark, Addresses: g.Addresses,
+		Genesis: g.Genesis, Processor: g.Processor, Key: key, NextKey: next, Landmark: landmark, Addresses: g.Addresses, Dial: g.Dial,
 		Index: sealedIndex{index, seals}, Horizon: min(cmp.Or(g.Horizon, deputy.Horizon), deputy.Horizon),
 		MaxPending: g.MaxPending, Forward: g.Forward, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
 	})

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// The tests of this package run gateways and validators as real processes.
+// The tests of this package run gateways and validators as real processes or, if time matters to them, in package memfleet.
 
 const opening = 100000 // each account's balance at genesis
 
@@ -105,7 +106,7 @@ func send(t testing.TB, c *api.Caller, method, path string, body io.Reader) (*ht
 	request, err := http.NewRequestWithContext(t.Context(), method, c.URL+path, body)
 	must(t, err)
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	must(t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

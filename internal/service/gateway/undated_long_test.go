@@ -12,38 +12,42 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // outgrow pays with dated keys until a gateway has forgotten the events up to a position, and the first of those keys.
-func outgrow(t *testing.T, g *devnet.Gateway, position uint64) {
+func outgrow(t *testing.T, c *api.Caller, p ledger.ProcessorID, position uint64) {
 	var first api.Transfer
-	awaitPath(t, callerOf(g), "/readyz")
 	e2e.Eventually(t, "the gateway to forget", func() bool {
 		batch := make([]api.Transfer, 200)
 		for i := range batch {
-			from, to := ledger.Account{Processor: g.Processor, Index: uint32(100 + i)}, ledger.Account{Processor: g.Processor, Index: 99}
+			from, to := ledger.Account{Processor: p, Index: uint32(100 + i)}, ledger.Account{Processor: p, Index: 99}
 			batch[i] = api.Transfer{Key: keyDated(time.Now()), From: from, To: to, Amount: 1}
 		}
-		if pay(t, callerOf(g), batch...)[0].Posted() && first.Amount == 0 {
+		if pay(t, c, batch...)[0].Posted() && first.Amount == 0 {
 			first = batch[0]
 		}
-		return first.Amount != 0 && pay(t, callerOf(g), first)[0].Status == api.Forgotten &&
-			read[api.Health](t, callerOf(g), "/v1/status").HorizonPosition > position
+		return first.Amount != 0 && pay(t, c, first)[0].Status == api.Forgotten &&
+			read[api.Health](t, c, "/v1/status").HorizonPosition > position
 	})
 }
 
 func TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem(t *testing.T) {
-	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=3", "--accounts=1500", "--currency=TND:3", "--time-limit=90s")}
-	flags := []string{"--horizon=5s", "--keep-undated", "--save-records=1000", "--save-every=500ms"}
-	payer, payee := n.another(t, &n.Gateways[0], flags...), n.another(t, &n.Gateways[1], flags...)
-	b := &banks{network: n, payer: callerOf(payer), payee: callerOf(payee), meddler: callerOf(&n.Gateways[2])}
-	awaitPath(t, b.payer, "/readyz")
-	awaitPath(t, b.payee, "/readyz")
+	simulate(t, "--processors=3 --accounts=1500 --epoch=1m --currency=TND:3 --time-limit=90s", outlastAHorizon)
+}
+
+func outlastAHorizon(t *testing.T, n simulated) {
+	keeping := gateway.Config{Horizon: 5 * time.Second, KeepUndated: true, Pace: diskindex.Pace{Records: 1000, Interval: 500 * time.Millisecond}}
+	n.plain(t, 0)
+	n.plain(t, 1)
+	payer, payee := n.ready(t, 0, keeping), n.ready(t, 1, keeping)
+	b := &banks{payer: payer.Caller, payee: payee.Caller, meddler: n.plain(t, 2)}
 	plain := pay(t, b.payer, transfer(7, "0:2", "1:2", 5))[0]
 	uetr := uuid.NewString()
 	payment, acceptance := pacs008(credit(1, tag("TxId", "T1")+tag("UETR", uetr), "10", "")), pacs002(uetr, "ACSP", "")
@@ -72,11 +76,8 @@ func TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem(t *testing.T) {
 			want(t, "another payment with "+ids, b.send(t, b.payer, pacs008(credit(1, ids, "1", ""))).all("TxSts"), "RJCT")
 		}
 	}
-	var both sync.WaitGroup
-	for _, g := range []*devnet.Gateway{payer, payee} {
-		both.Go(func() { t.Run("forgetting", func(t *testing.T) { outgrow(t, g, returned) }) })
-	}
-	both.Wait()
+	outgrow(t, b.payer, 0, returned)
+	outgrow(t, b.payee, 1, returned)
 	checkRetries()
 	want(t, "a return that looks like an old one", giveBackHalf("H2").statuses(), "ACSC")
 	want(t, "a third half", giveBackHalf("H3").statuses(), "RJCT AM09")
@@ -90,15 +91,14 @@ func TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem(t *testing.T) {
 		t.Error("another payer has taken over an old payment's UETR")
 	}
 
-	for _, g := range []*devnet.Gateway{payer, payee} {
-		n.Kill(&g.Process)
-		n.Wipe(&g.Process)
-		n.Restart(&g.Process)
-		awaitPath(t, callerOf(g), "/readyz")
+	for _, g := range []*memfleet.Gateway{payer, payee} {
+		g.Wipe()
+		g.Start()
+		awaitPath(t, g.Caller, "/readyz")
 	}
 	checkRetries()
 	want(t, "the payer's balance", read[api.Balance](t, b.payer, "/v1/accounts/0:1").Balance, opening)
-	n.Run("audit").Must(t)
+	n.Audit(audit.Options{})
 }
 
 // In a stall a new gateway cannot finish learning, so a payment goes to its deputy, and must survive that one's leaving.

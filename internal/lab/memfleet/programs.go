@@ -1,0 +1,123 @@
+package memfleet
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/memnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Program is a validator or a gateway, on a host of its own. If it ends by itself, the test fails.
+type Program struct {
+	*memnet.Host
+	DataDir string
+
+	fleet *Fleet
+	name  string
+	run   func(context.Context, *slog.Logger) error
+	stop  func()
+}
+
+// Start runs the program, after stopping it if need be. It does not wait for it to be ready.
+func (p *Program) Start() {
+	p.Stop()
+	ctx, cancel := context.WithCancel(context.Background())
+	t, log, ended := p.fleet.t, p.fleet.logger(p.name), make(chan struct{})
+	go func() {
+		defer close(ended)
+		if err := p.run(ctx, log); ctx.Err() == nil {
+			t.Errorf("%s has ended: %v", p.name, err)
+		}
+	}()
+	p.stop = func() {
+		p.Break()
+		cancel()
+		<-ended
+	}
+	t.Cleanup(p.Stop)
+}
+
+// Stop is a crash to the program's peers. But the program closes its folder in good order, so this tests no recovery.
+func (p *Program) Stop() {
+	if p.stop != nil {
+		p.stop()
+		p.stop = nil
+	}
+}
+
+// Wipe stops the program, and empties its folder.
+func (p *Program) Wipe() {
+	p.Stop()
+	p.fleet.must(os.RemoveAll(p.DataDir))
+	p.fleet.must(config.MakeDataDir(p.DataDir))
+}
+
+// Validator is a Program.
+type Validator struct {
+	Program
+	ID ledger.ValidatorID
+	// Settings are as after --set. They count from the next start.
+	Settings []string
+}
+
+func (f *Fleet) newValidator(id ledger.ValidatorID) *Validator {
+	v := &Validator{ID: id, Program: Program{Host: f.net.NewHost(), DataDir: f.Dir.ValidatorData(id), fleet: f, name: fmt.Sprint("validator-", id)}}
+	v.run = func(ctx context.Context, log *slog.Logger) error {
+		settings, err := config.Load(f.Dir.ValidatorConfig(id), v.Settings...)
+		if err != nil {
+			return err
+		}
+		setup, err := settings.Resolve()
+		if err != nil {
+			return err
+		}
+		return node.Run(ctx, setup, node.Options{Log: log, Dial: v.Dial, Listen: v.Listen})
+	}
+	return v
+}
+
+// Get decodes a page of the status port.
+func (v *Validator) Get(page string, value any) error {
+	return node.Read(v.fleet.t.Context(), v.fleet.HTTP, v.Address(httpPort), page, func(body io.Reader) error { return json.NewDecoder(body).Decode(value) })
+}
+
+// Gateway is a Program.
+type Gateway struct {
+	Program
+	Caller *api.Caller
+}
+
+// Gateway starts one for a processor, on a new folder. It fills in what `tidewater dev` would.
+func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
+	token, err := os.ReadFile(f.Dir.GatewayToken(p))
+	f.must(err)
+	g := &Gateway{Program: Program{Host: f.net.NewHost(), DataDir: f.t.TempDir(), fleet: f}}
+	address := g.Address(httpPort)
+	g.name, g.Caller = fmt.Sprint("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
+	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial
+	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), f.Dir.GatewayGrants(p), config.RosterFileOf(f.Dir.ProcessorKey(p))
+	c.SettlementAccounts = make([]messages.AccountRange, 1)
+	f.must(c.SettlementAccounts[0].UnmarshalText(fmt.Appendf(nil, "%d:0-%d", p, ledger.MaxAccounts-1)))
+	g.run = func(ctx context.Context, log *slog.Logger) error {
+		listener, err := g.Listen(ctx, address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		c.Logger = log
+		return gateway.Run(ctx, c, listener)
+	}
+	g.Start()
+	return g
+}
