@@ -79,9 +79,9 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	}
 	c.roll.Store(r)
 	defer c.roll.Store(nil)
-	c.pool.Send(&wire.GetHoldings{Request: r.request}, roster.Fleet...)
-	// A validator refuses a client even no updates unless its votes are leaving it.
-	c.pool.Send(&wire.GetUpdates{Request: r.request, Processor: c.options.Processor}, roster.Fleet...)
+	c.askAbsent(r, roster)
+	again := time.NewTicker(rollPause) // one that was a block behind has most likely caught up by then
+	defer again.Stop()
 	for {
 		present := r.present(roster)
 		if len(present) == len(roster.Fleet) || ctx.Err() != nil || c.running.Err() != nil {
@@ -93,10 +93,22 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 		}
 		select {
 		case <-r.changed:
+		case <-again.C:
+			c.askAbsent(r, roster)
 		case <-ctx.Done():
 		case <-c.running.Done():
 		}
 	}
+}
+
+func (c *Client) askAbsent(r *roll, roster *ledger.Roster) {
+	present := r.present(roster)
+	absent := slices.DeleteFunc(slices.Clone(roster.Fleet), func(id ledger.ValidatorID) bool {
+		return slices.ContainsFunc(present, func(p Presence) bool { return p.Validator == id })
+	})
+	c.pool.Send(&wire.GetHoldings{Request: r.request}, absent...)
+	// A validator refuses a client even no updates unless its votes are leaving it.
+	c.pool.Send(&wire.GetUpdates{Request: r.request, Processor: c.options.Processor}, absent...)
 }
 
 func committeeOf(schedule *proof.Schedule, id ledger.ValidatorID) int {

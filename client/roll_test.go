@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Thousands of calls used up the key's quota at every validator, and held its payments up for seconds.
@@ -28,4 +30,27 @@ func TestRollCallsArePaced(t *testing.T) {
 	if took := time.Since(start); float64(called-1) > 2*took.Seconds() {
 		t.Errorf("the fleet was asked %d times in %v", called, took)
 	}
+}
+
+// A fleet in which a different validator was a block behind at each call could never be amended.
+func TestAValidatorThatCatchesUpDuringARollCallIsPresent(t *testing.T) {
+	t.Parallel()
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=1 --accounts=10", func(t *testing.T, f *memfleet.Fleet) {
+		c := f.Client(0, client.Options{})
+		pay := func() {
+			if _, err := c.Commit(t.Context(), ledger.Entry{Key: client.NewKey(), To: ledger.Account{Index: 1}, Amount: 1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pay()
+		late := f.Validators[3]
+		late.Stop()
+		pay()
+		time.AfterFunc(time.Second, late.Start)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, present, err := c.CallRoll(ctx); err != nil || len(present) != len(f.Validators) {
+			t.Errorf("only %+v are present: %v", present, err)
+		}
+	})
 }
