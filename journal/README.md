@@ -372,6 +372,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A bank was told to credit a customer for money that went elsewhere](bug-228-misdirected-hold-shows-the-customer.md)
 - [`pay` reported an earlier run's rows as newly paid](bug-229-pay-counted-old-rows-as-new.md)
 - [`pay` paid wrong amounts from faulty tables](bug-230-pay-misread-faulty-tables.md)
+- [`pay` refuses a row that has a second reading](ambiguous-rows.md): one rule replaces the guesses at what a comma means.
 - [A rerun of `pay` wrote over the only record of paid rows](bug-231-pay-overwrote-results.md)
 - [Rows were reported as forgotten, and then paid](bug-232-forgotten-rows-were-paid-later.md)
 - [A recall got `ACTC`, and was never delivered](bug-233-recall-is-skipped.md)

@@ -1,6 +1,6 @@
 # `pay` paid wrong amounts from faulty tables
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-08. Commit: e0575b3. Status: superseded by [ambiguous rows](ambiguous-rows.md).
 
 **Found** by a model that tested the connectors. A file that was cut inside its last amount paid 12 for 1250. An unquoted 1,200, among rows that left out the reference, paid 1. Two ditto marks swallowed a row whose accounts had no-break spaces.
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
+*`pay` now refuses such a file whole: see [ambiguous rows](ambiguous-rows.md).*
+
 **Found by** a model that tested the connectors. `0:7 ` with a BIC was paid from the bank's settlement account, and the trimmed file then paid again from 0:7.
 
 **Cause.** Any text that was not exactly an account of the ledger counted as one that a bank keeps itself.

@@ -30,7 +30,12 @@ type Table struct {
 	skipped  int   // lines read before csv took over
 	start    int64 // their bytes
 	row      []string
-	doubts   // of a strict table
+
+	// These are of a strict table.
+	text  []byte   // the whole file, in UTF-8
+	raw   []byte   // the part of it that has the last row
+	cells []string // that row's
+	cut   error    // what is wrong if no line follows
 }
 
 var errBareReturn = errors.New("its lines end in a carriage return alone; save it with LF or CRLF")
@@ -45,13 +50,13 @@ func New(r io.Reader, names []string, comment func(string) error) (*Table, error
 }
 
 // NewStrict is New for a table of which no cell may be missed. It needs a heading with the first so many names, and may have a
-// title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or may be misread.
+// title above that. A cell in any other column than the names' is an error, as is a row that is wider than the heading or may be damaged.
 func NewStrict(text []byte, names []string, required int) (*Table, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	if err != nil {
 		return nil, err
 	}
-	return (&Table{names: names, required: required, doubts: doubts{text: text}}).open(bytes.NewReader(text))
+	return (&Table{names: names, required: required, text: text}).open(bytes.NewReader(text))
 }
 
 func (t *Table) strict() bool { return t.Comment == nil }
@@ -186,7 +191,7 @@ func (t *Table) Next() ([]string, error) {
 			return nil, cmp.Or(t.cut, err)
 		}
 		if t.strict() {
-			t.cut, t.raw = nil, t.text[t.start+from:t.start+t.csv.InputOffset()]
+			t.cut, t.cells, t.raw = nil, cells, t.text[t.start+from:t.start+t.csv.InputOffset()]
 		}
 		if slices.ContainsFunc(cells, t.hidesRow) {
 			return nil, t.At(errors.New(`a " that is closed only on a later line would make rows into one cell; remove it`))
@@ -203,16 +208,26 @@ func (t *Table) Next() ([]string, error) {
 		if len(cells) <= slices.Max(t.columns[:t.required]) || len(cells) > t.width && !blank(cells[slices.Max(t.columns)+1:]) {
 			return nil, t.At(fmt.Errorf("%d fields, not %d", len(cells), t.width))
 		}
-		if err := t.checkDoubts(cells); err != nil {
+		if err := t.checkShape(cells); err != nil {
 			return nil, err
 		}
-		for i, column := range t.columns {
-			if t.row[i] = ""; 0 <= column && column < len(cells) {
-				t.row[i] = strings.TrimSpace(cells[column])
-			}
-		}
-		return t.row, nil
+		return t.pick(t.row, cells), nil
 	}
+}
+
+// pick fills a row with a line's cells, in the order of names.
+func (t *Table) pick(row, cells []string) []string {
+	for i, column := range t.columns {
+		row[i] = cellAt(cells, column)
+	}
+	return row
+}
+
+func cellAt(cells []string, column int) string {
+	if column < 0 || column >= len(cells) {
+		return ""
+	}
+	return strings.TrimSpace(cells[column])
 }
 
 // ErrUnread marks a cell of a strict table whose column has a name, but none that was asked for.

@@ -41,6 +41,7 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 	expected := min(bytes.Count(text, []byte("\n")), len(text)/len("1,0:0,1:0,1"), MaxRows)
 	f, lines := &File{Rows: make([]Row, 0, expected), batch: cmp.Or(batch, usualBatch)}, make(map[ledger.Key]int, expected)
 	var found faults
+	var commas commaCheck
 	for !found.full() {
 		cells, err := table.Next()
 		if errors.Is(err, io.EOF) {
@@ -59,7 +60,7 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 		row, err := parseRow(cells)
 		if row.Line = table.Line(); err == nil {
 			f.Rows = append(f.Rows, row)
-			if err = row.checkAccounts(&f.Rows[0]); lines[row.Key] != 0 {
+			if err = cmp.Or(commas.check(table), row.checkAccounts(&f.Rows[0])); lines[row.Key] != 0 {
 				err = fmt.Errorf("line %d has the key %s too, so only one would be paid; give each row its own", lines[row.Key], row.Key)
 			}
 			lines[row.Key] = row.Line
@@ -67,6 +68,9 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 		if err != nil {
 			found = append(found, table.At(err))
 		}
+	}
+	if err := commas.verdict(); err != nil && len(found) == 0 { // it has not seen the faulty rows
+		found = append(found, err)
 	}
 	if len(found) > 0 || len(f.Rows) == 0 {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))

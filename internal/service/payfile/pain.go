@@ -38,7 +38,10 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 			f.timeLimit = cmp.Or(time.Duration(directory.TimeLimit)*time.Millisecond, ledger.DefaultTimeLimit)
 			f.batch = min(f.batch, cmp.Or(batch, usualWave))
 		}
-		if t.Fault != nil {
+		if t.Fault != nil && t.PaddedAccount && t.Derived {
+			found = append(found, fmt.Errorf("transaction %d: %w; if this file was ever sent before, first look up what it paid, "+
+				"since a release that took the space would have paid it under another key", r.Line, t.Fault))
+		} else if t.Fault != nil {
 			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, t.Fault))
 		} else if err := r.checkAccounts(&f.Rows[0]); err != nil && whole.Transactions[0].Fault == nil {
 			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, err))

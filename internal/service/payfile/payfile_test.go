@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -73,8 +73,8 @@ func TestATableThatMayBeMisreadIsRefused(t *testing.T) {
 		five + "2,0:1,1:3,1,200.00\n1,0:1,1:2,950\n":                    `line 2: "1,200.00" may be one number`,
 		"key,from,to,amount,name\n1,0:1,1:2,9\n2,0:1,1:3,12,50 €\n":     `line 3: "12,50 €" may be one number`,
 		"key,from,to,amount,reference,name\n2,0:1,1:3,1,200\n":          `line 2: "1,200" may be one number`,
-		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 3: "1,000" may be one number`,
-		five + "1,0:1,1:2,950\n2,0:1,1:3,1,Wages\n3,0:1,1:3,1,203017\n": "",
+		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 3: "9,1" may be one number`,
+		five + "1,0:1,1:2,950\n2,0:1,1:3,1,Wages\n3,0:1,1:3,1,203017\n": `line 4: "1,203017" may be one number`,
 
 		five + "1,0:1\u00a0,1:2\u00a0,5,\"\n2,0:1\u00a0,1:3\u00a0,5,\"\n":                     `line 2: a "`,
 		five + "1,0:1,1:2,5,\"\n2,XT10\u202f000000000000007,XT10\u202f000000000000008,5,\"\n": `line 2: a "`,
@@ -93,7 +93,7 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 		"12,50", "1250,5", "12,50 euros", "12,50€", "1,5k", "12,-", "12,– kr", "1200,000", "12,50 € brutto", "12,50euros",
 		"12,50 Swedish kronor", "12,- € brutto", "12,5euros", "1,200.00 Invoice 7",
 		"1,200 EUR Invoice 7", "1,000 Invoice 7", "1,200.00€ Invoice 7", "12,50 EUR Invoice 7", "1,200 Invoice 7", "1,200 #7", "1,200 (March 2027)",
-		"1,200.00-INV7",
+		"1,200.00-INV7", "250000,101", "12,50 net pay", "12,5000",
 	} {
 		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
@@ -103,36 +103,6 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 	if _, err := payfile.ReadCSV([]byte("from,to,amount,key,reference\n0:1,1:2,1,200,7\n"), nil, 0); err == nil {
 		t.Error("the end of an amount was taken for a key")
 	}
-	for text, amount := range map[string]int64{
-		five + `"1",200`: 1, five + `1,"200"`: 1, five + "1,2001": 1, five + "250000,101": 250000, five + "950,01/2027": 950,
-		five + "950,12 Quay Street": 950, five + "950,13th month salary": 950, five + "950,40 hours overtime": 950, five + "950,10% bonus": 950,
-		"from,to,key,amount,reference\n0:100,1:2,7,\"100\",1": 100, five + "950,12abcdef": 950,
-		"key;from;to;amount;reference\n1;0:1;1:2;1;200":     1,
-		"key,from,to,reference,amount\n1,0:1,1:2,1,200":     200,
-		"key,amount,from,to,reference\n1,200,0:1,1:2,5":     200,
-		"from,to,key,amount,reference\n0:1,1:2,1,200,Wages": 200,
-	} {
-		if f, err := payfile.ReadCSV([]byte(text+"\n"), nil, 0); err != nil || f.Rows[len(f.Rows)-1].Amount != amount {
-			t.Errorf("%q gives %+v, %v", text, f, err)
-		}
-	}
-}
-
-func TestTheEndOfANumberInAnEarlierCellIsNoAmount(t *testing.T) {
-	const uneven = "key,from,to,reference,amount,note\n1,0:1,1:2,Rent,950\n2,0:1,1:3,"
-	for rest, sound := range map[string]bool{
-		"Bonus of 1,200,120000": false, "Fee of 12,50,1250": false,
-		`"Bonus of 1,200",120000`: true, `"Invoice 1",200,120000`: true, "Invoice 1,200,paid": true, "Invoice 1,2000,7001": true,
-	} {
-		if _, err := payfile.ReadCSV([]byte(uneven+rest+"\n"), []string{"note"}, 0); (err == nil) != sound {
-			t.Errorf("%q gives %v", rest, err)
-		}
-	}
-}
-
-func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
-	_, err := payfile.ReadCSV([]byte("key,from,to,amount,reference\n1,0:1,1:2,12,50 net pay\n"), nil, 0)
-	expected.Require(t, err != nil, "it is refused: %t", err != nil)
 }
 
 func TestNoRowAboveTheHeadingPassesForATitle(t *testing.T) {
@@ -175,6 +145,16 @@ func TestAFaultyInitiationIsRefusedByName(t *testing.T) {
 		if _, err := initiation(t, c[0], c[1]); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gives %v, and not %q", c[1], err, c[2])
 		}
+	}
+}
+
+func TestAPaddedAccountBesideABICRefusesTheWholeFile(t *testing.T) {
+	text, err := os.ReadFile("../../../docs/pain.001.xml")
+	must(t, err)
+	padded := strings.NewReplacer("1:86", "1:86 ", "<CdtrAcct>", "<CdtrAgt><FinInstnId><BICFI>QUAYIE2D</BICFI></FinInstnId></CdtrAgt><CdtrAcct>").Replace(string(text))
+	directory := &api.Directory{Currency: "EUR", Digits: 2, Banks: []api.Bank{{BIC: "QUAYIE2D", Account: ledger.Account{Processor: 1, Index: 90}}}}
+	if _, err := payfile.ReadInitiation([]byte(padded), directory, 0); err == nil || !strings.HasPrefix(err.Error(), "transaction 2: ") || !strings.Contains(err.Error(), "without space") {
+		t.Errorf("it gives %v", err)
 	}
 }
 

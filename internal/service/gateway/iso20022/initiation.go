@@ -186,9 +186,6 @@ func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
 	}
 	for i := range r.Transactions {
 		t := &r.Transactions[i]
-		if t.Fault != nil && t.Fault.Reason == paddedAccount && t.hasAccounts { // if it is paid, its correction would be paid again
-			t.Fault = nil
-		}
 		if t.Fault == nil && t.Entry.Deadline == Void && !t.Imminent {
 			t.Fault = &Fault{wrongDate, "ReqdExctnDt", "the ledger settles at once, so pay this file when that has come"}
 		}

@@ -143,8 +143,8 @@ func TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid(t *testing.
 		if got := m.Transactions[0]; got.Fault == nil || !got.Identified || got.CommonKey() != sound.Entry.Key || got.Debtor != sound.Debtor {
 			t.Errorf("with the agent %q, it is %+v", agent, got)
 		}
-		if file, _ := routing.ReadFile([]byte(padded), now); (file.Transactions[0].Fault == nil) != (agent != "") {
-			t.Errorf("with the agent %q, a file has the fault %v before the log is asked", agent, file.Transactions[0].Fault)
+		if file, _ := routing.ReadFile([]byte(padded), now); file.Transactions[0].Fault == nil {
+			t.Errorf("with the agent %q, a file has no fault", agent)
 		}
 	}
 }
