@@ -48,7 +48,9 @@ func (c *Client) Refusal(ctx context.Context, deadline time.Time, entries ...led
 	return nil
 }
 
-func isRefusal(err error) bool { return errors.Is(err, ErrInvalid) || errors.Is(err, ErrOverloaded) }
+func isRefusal(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrSwitchNeeded)
+}
 
 // CheckDates returns the error, if any, that new entries get for the dates in their keys. For any that may be retries, use Refusal.
 // Until the log's clock is known, no date is too late.
@@ -87,8 +89,6 @@ func (c *Client) objection(entries []ledger.Entry, from int) (index int, err err
 		switch e := &entries[i]; {
 		case c.checkDates(entries[i:i+1], now) != nil:
 			return i, &Objection{i, ErrFutureKey}
-		case e.Partial() && c.Roster().Protocol < ledger.Protocol4:
-			return i, fmt.Errorf("%w: entry %d accepts part of a hold, which needs the network to have protocol 4", ErrInvalid, i)
 		case hasText(e) && c.hasNoReader(e):
 			return i, fmt.Errorf("%w: entry %d has a memo for a processor that has no memo key; leave it out, or send it raw", ErrInvalid, i)
 		}
@@ -96,10 +96,10 @@ func (c *Client) objection(entries []ledger.Entry, from int) (index int, err err
 	return len(entries), nil
 }
 
-// object returns an objection that stands, which is ErrInvalid. Any other error says why it is not known whether one does.
+// object returns an objection that stands, which is ErrInvalid or ErrSwitchNeeded. Any other error says why it is not known whether one does.
 func (c *Client) object(ctx context.Context, deadline time.Time, entries []ledger.Entry) error {
 	i, objection := c.objection(entries, 0)
-	if objection != nil && !deadline.IsZero() {
+	if (objection != nil || c.switchNeeded(entries) != nil) && !deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, max(time.Until(deadline), objectionPatience))
 		defer cancel()
@@ -123,13 +123,16 @@ func (c *Client) object(ctx context.Context, deadline time.Time, entries []ledge
 			return objection
 		}
 	}
-	return nil
+	return c.objectToProtocol(ctx, entries)
 }
 
 // objectAtOnce is object for a caller that cannot wait.
 func (c *Client) objectAtOnce(entries []ledger.Entry) error {
 	_, near := c.nearPresent()
 	i, objection := c.objection(entries, 0)
+	if objection == nil {
+		i, objection = 0, c.switchNeeded(entries)
+	}
 	if objection != nil && !near {
 		return fmt.Errorf("%w: the client must catch up before it can take entry %d", ErrOverloaded, i)
 	}

@@ -19,6 +19,8 @@ const (
 
 	FirstProtocol  = Protocol3
 	LatestProtocol = Protocol6
+	// FirstPayingProtocol is the first under which clients submit more than amendments. Validators execute all of an earlier one's rules.
+	FirstPayingProtocol = Protocol5
 )
 
 // ErrOutdated marks a network, a folder or a receipt of a protocol that this program does not know yet.

@@ -57,7 +57,8 @@ type Local struct {
 	endRenewal context.CancelFunc
 }
 
-// Start founds a network, or resumes the one in the folder, and returns when transfers can commit.
+// Start founds a network, or resumes the one in the folder, and returns when transfers can commit. It switches one of a protocol
+// that takes none, unless the Shape asks for that protocol.
 func Start(ctx context.Context, options Options) (*Local, error) {
 	if err := options.Shape.check(); err != nil && !exists(options.Dir.Genesis()) {
 		return nil, err
@@ -117,6 +118,11 @@ func (l *Local) start(ctx context.Context, options Options) error {
 	l.keepAnchor()
 	if err := l.startServices(ctx); err != nil {
 		return err
+	}
+	if options.Shape.Protocol == nil && !options.Bare {
+		if err := l.switchIfOld(ctx); err != nil {
+			return err
+		}
 	}
 	return durable.WriteJSON(l.Dir.manifest(), &l.Manifest, 0o600)
 }

@@ -31,7 +31,7 @@ type Shape struct {
 	Currency         *ledger.Currency `placeholder:"EUR:2" help:"What the money is: a code of ISO 4217, and the digits after the decimal point."`
 	TimeLimit        *time.Duration   `placeholder:"20s" help:"How long a payee's processor has to accept an instant payment."`
 	TrustPeriod      *time.Duration   `placeholder:"336h" help:"How long a roster is believed after it was last known to be in force."`
-	Protocol         *ledger.Protocol `placeholder:"N" help:"The protocol to begin with, to rehearse an upgrade. Default: the latest."`
+	Protocol         *ledger.Protocol `placeholder:"N" help:"The protocol to begin with, to rehearse a switch. 3 and 4 take only amendments; without this flag, dev switches such a folder. Default: the latest."`
 	Epoch            *time.Duration   `placeholder:"60s" help:"Length of an epoch."`
 	Round            *time.Duration   `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
 	Wave             *int64           `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`

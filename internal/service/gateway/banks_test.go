@@ -183,13 +183,3 @@ func (b *banks) testInitiation(t *testing.T) {
 	want(t, "the balances", b.balances(t, 330), "-42500 42500")
 	want(t, "what the payee reads", b.receive(t, b.payee, 0, "Invoice 31").all("Nm|Ustrd|RjctTm"), "Ada&#39;s Workshop Ada Ben Oak boards")
 }
-
-func TestARecallUnderProtocol3IsRefusedAndNotLogged(t *testing.T) {
-	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=10", "--gateways=1", "--protocol=3")}
-	b := &banks{network: n, payer: callerOf(&n.Gateways[0])}
-	position := pay(t, b.payer, transfer(1, "0:1", "1:1", 5))[0].Position
-	report := b.send(t, b.payer, sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlClrSysRef", position)))
-	want(t, "the recall", report.all("TxSts|Cd|ClrSysRef"), "RJCT AG01")
-	want(t, "an inquiry", b.send(t, b.payer, pacs028(t, tag("ClrSysRef", position))).statuses(), "ACSC")
-}

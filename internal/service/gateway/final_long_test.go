@@ -16,19 +16,17 @@ import (
 
 func TestAcceptancesThatAnOlderReleaseMayHaveLoggedKeepTheirStatus(t *testing.T) {
 	t.Parallel()
-	b := startBanks(t, "--protocol=3", "--epoch=5s")
-	uetr, _ := b.settle(t, 1, "10")
-	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
-
-	uetr = b.settleAsOlderReleasesDo(t)
+	b := startOldBanks(t, ledger.Protocol3)
+	later, _ := b.settle(t, 1, "10")
+	uetr := b.settleAsOlderReleasesDo(t)
+	b.modernise(t)
+	b.misfits(t, later, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
 	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
 	t.Run("after a sound answer", func(t *testing.T) { // which logs the very same bytes
 		misfit := tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", tag("OrgnlCtrlSum", 4)))
 		got := b.send(t, b.payee, strings.Replace(pacs002(uetr, "ACSP", ""), "</GrpHdr>", "</GrpHdr>"+misfit, 1)).statuses()
 		expected.Require(t, got == "RJCT AG09", "an answer with a wrong sum gets %s", got)
 	})
-	b.switchToProtocol4(t)
-	b.misfits(t, uetr, "ACSC, ACSC, ACSC, ACSC")
 	b.misfits(t, b.settleAsOlderReleasesDo(t), "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
 }
 

@@ -5,7 +5,6 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/keyfile"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -138,22 +136,15 @@ func TestAKeyFileReadsNoMemoAfterItsRotation(t *testing.T) {
 	n.Run("audit", "--until", fmt.Sprint(positions[2][4])).Must(t)
 }
 
-func TestARotationUnderProtocol3SaysThatTheMemoKeyStays(t *testing.T) {
-	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--protocol=3")}
-	said := n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t).Stdout
-	want(t, "whether it says so", strings.Contains(said, "the memo key stays"), true)
-	want(t, "the file's memo key", n.memoKeysInFile(t)[0].Public(), n.Genesis.Processors[1].MemoKey)
-}
-
 func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=3")}
+	n := startProtocol3(t)
 	old := n.memoKeysInFile(t)
 	before := pay(t, callerOf(&n.Gateways[0]), withMemo(transfer(1, "0:1", "1:1", 1), "before"))[0].Position
+	n.Upgrade()
 	n.Pause(&n.Gateways[0].Process)
 
-	n.switchToProtocol4(t)
+	n.switchToLatest(t)
 	n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t)
 
 	var calls []func() e2e.Result
@@ -175,10 +166,11 @@ func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 // A rejected transfer is in no history, so only validators could show its memo.
 func TestTheRetryOfAMemoFromBeforeProtocol5NeedsNoValidator(t *testing.T) {
 	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=4")}
-	g, large := &n.Gateways[1], withMemo(transfer(2, "1:1", "0:1", 2*opening), "before")
-	first := pay(t, callerOf(g), large)[0]
-	n.switchTo(t, ledger.Protocol5)
+	n := startOldBanks(t, ledger.Protocol4).network
+	large := withMemo(transfer(2, "1:1", "0:1", 2*opening), "before")
+	first := pay(t, callerOf(&n.Gateways[1]), large)[0]
+	n.modernise(t)
+	g := &n.Gateways[1]
 	n.End(syscall.SIGTERM, &g.Process)
 	n.Restart(&g.Process)
 	awaitPath(t, callerOf(g), "/readyz")
@@ -188,25 +180,4 @@ func TestTheRetryOfAMemoFromBeforeProtocol5NeedsNoValidator(t *testing.T) {
 	}
 	again := pay(t, callerOf(g), large)[0]
 	want(t, "the retry", fmt.Sprint(again.Status, again.Position), fmt.Sprint(api.Committed, first.Position))
-}
-
-func (n network) switchToProtocol4(t *testing.T) { n.switchTo(t, ledger.Protocol4) }
-
-// switchTo returns once the gateway of processor 1 knows of the switch.
-func (n network) switchTo(t *testing.T, protocol ledger.Protocol) {
-	amend := func(args ...string) {
-		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
-	}
-	files := []string{filepath.Join(t.TempDir(), "proposal")}
-	amend("propose", "--status", n.Validators[0].StatusURL, fmt.Sprintf("--protocol=%d", protocol), "--out", files[0])
-	for operator := range int(n.Genesis.Threshold) {
-		files = append(files, fmt.Sprint(files[0], operator))
-		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
-	}
-	amend(append([]string{"submit", "--wait=2m", "--accept-risk-of-stall", "--url", n.Gateways[1].URL, "--token", n.Gateways[1].Token}, files...)...)
-	e2e.Eventually(t, "the switch", func() bool {
-		var plan node.Plan
-		return node.Get(t.Context(), n.Validators[0].StatusURL, "/plan", &plan) == nil && len(plan.Amendments) == 1
-	})
-	pay(t, callerOf(&n.Gateways[1]), transfer(1, "1:2", "1:3", 1))
 }

@@ -36,8 +36,7 @@ func confirmed(export string, secrets []*keys.MemoPrivate, guesses []string) (co
 // Processor 1 pays its own accounts under protocol 3, after the switch, after a rotation, and after an amendment of its key.
 func TestALoggedKeyConfirmsNoGuessOfATxId(t *testing.T) {
 	t.Parallel()
-	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=100", "--epoch=3s",
-		"--currency=TND:3", "--time-limit=90s", "--protocol=3")}
+	n := startOldBanks(t, ledger.Protocol3, "--accounts=100").network
 	b, bank := &banks{network: n}, callerOf(&n.Gateways[1])
 	var (
 		guesses [][]string
@@ -77,7 +76,7 @@ func TestALoggedKeyConfirmsNoGuessOfATxId(t *testing.T) {
 		}
 	}
 	payAll(bank)
-	n.switchToProtocol4(t)
+	n.modernise(t)
 	payAll(bank)
 	resendAll(bank, "after the switch")
 	n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t)

@@ -83,7 +83,7 @@ func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 	t.Parallel()
 	const horizon, runs = 3 * time.Second, 1000
 	n := startProtocol3(t)
-	delay, whole := n.distance(t), callerOf(&n.Gateways[1])
+	whole := callerOf(&n.Gateways[1])
 	batch := make([]api.Transfer, runs*ledger.RunLength)
 	for i := range batch {
 		batch[i] = transfer(uint64(i), "0:1", "1:1", 1)
@@ -98,7 +98,7 @@ func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 	var last api.Result
 	for i, r := range pay(t, callerOf(&n.Gateways[0]), batch...) {
 		if i%8 == 0 {
-			ends = append(ends, api.Resolution{Key: keyDated(time.Now()), Hold: r.Position, Action: api.Accept})
+			ends = append(ends, api.Resolution{Hold: r.Position, Action: api.Accept})
 		} else if i%ledger.RunLength == 1 {
 			returns = append(returns, transfer(0, "1:1", "0:1", 1))
 			returns[len(returns)-1].Returns = r.Position
@@ -106,6 +106,11 @@ func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 		if r.Position > last.Position {
 			last = r
 		}
+	}
+	n.modernise(t)
+	delay := n.distance(t)
+	for i := range ends {
+		ends[i].Key = keyDated(time.Now())
 	}
 	e2e.Eventually(t, "the payments to be out of reach", func() bool {
 		return read[api.Health](t, whole, "/v1/status").Time.Sub(last.Time) > horizon+ledger.KeyLead+3*time.Second

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
@@ -75,19 +76,20 @@ func TestATxIDBesideAUETRIsTheSameWithAnySpace(t *testing.T) {
 
 func TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed(t *testing.T) {
 	t.Parallel()
-	b := startBanks(t, "--protocol=3") // whose keys are plain hashes
+	b := startOldBanks(t, ledger.Protocol3) // whose keys are plain hashes
 	scheme, padded := iso20022.SchemeOf(b.Genesis), sample(t, "pain.001", "0:85", "0:85 ")
 	file, _ := scheme.Read([]byte(padded), time.Now())
 	old := transfer(0, "0:90", "1:85", 1)
 	old.Key = file.Transactions[0].Entry.Key
 	pay(t, b.payer, old)
+	file, _ = scheme.Read([]byte(sample(t, "pain.001", "SUPPLIERS", " OTHERS")), time.Now())
+	old.Key = file.Transactions[0].Entry.Key
+	pay(t, b.payer, old)
+	b.modernise(t)
 	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AC01 RJCT AC01")
 	want(t, "the trimmed file", b.insist(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 ACSC")
 
 	t.Run("never sent padded again", func(t *testing.T) {
-		file, _ := scheme.Read([]byte(sample(t, "pain.001", "SUPPLIERS", " OTHERS")), time.Now())
-		old.Key = file.Transactions[0].Entry.Key
-		pay(t, b.payer, old)
 		got := b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "OTHERS")).statuses()
 		expected.Require(t, got == "RJCT AM05 ACSC", "the trimmed file gets %s", got)
 	})

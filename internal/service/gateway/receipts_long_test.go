@@ -5,12 +5,13 @@ package gateway_test
 import (
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// startProtocol3 is start for a network in which a payee must ask validators for each receipt.
+// startProtocol3 is start under protocol 3. The previous release runs the network until Upgrade.
 func startProtocol3(t testing.TB) network {
-	return network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s", "--protocol=3")}
+	return network{e2e.StartOld(t, ledger.Protocol3, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000", "--epoch=5s")}
 }
 
 func withBothKindsOfReceipt(t *testing.T, test func(*testing.T, network)) {
@@ -21,9 +22,4 @@ func withBothKindsOfReceipt(t *testing.T, test func(*testing.T, network)) {
 			test(t, begin(t))
 		})
 	}
-}
-
-func TestResultsCarryTheirReceiptsUnderProtocol3(t *testing.T) {
-	t.Parallel()
-	resultsCarryTheirReceipts(t, startProtocol3(t))
 }

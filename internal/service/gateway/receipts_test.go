@@ -52,10 +52,7 @@ func (n network) proved(t testing.TB, c *api.Caller, method, path string, body [
 
 func TestResultsCarryTheirReceipts(t *testing.T) {
 	t.Parallel()
-	resultsCarryTheirReceipts(t, start(t))
-}
-
-func resultsCarryTheirReceipts(t *testing.T, n network) {
+	n := start(t)
 	payer, payee := callerOf(&n.Gateways[0]), callerOf(&n.Gateways[1])
 	var transfers []api.Transfer
 	for key := range uint64(40) {

@@ -158,7 +158,7 @@ func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
 	l.finish()
 	c.Stop()
 
-	c.Network = e2e.StartIn(t, c.Dir, []string{e2e.Binary(t)}, "--gateways", "1", "--keep", "1s")
+	c.Network = e2e.StartIn(t, c.Dir, []string{e2e.Binary(t)}, "--gateways", "1", "--keep", "1s", "--protocol", "3")
 	c.enact(c.approve("switch", "--protocol", fmt.Sprint(ledger.LatestProtocol)), func() {})
 	c.awaitAll(c.Validators, "drop a block", func(s node.Status) bool { return s.Coded.Dropped > 0 })
 	var coded struct{ Position uint64 }

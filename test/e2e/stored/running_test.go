@@ -11,30 +11,35 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
-	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
+// Each network gives its old answers under its own protocol, and again under the latest. The audit that the release saved is resumed
+// across that switch. If the protocol takes no payments, dev makes the switch by itself.
 func TestStoredNetworksGoOn(t *testing.T) {
 	eachFixture(t, func(t *testing.T, dir devnet.Dir, noted *notes) {
-		revive(t, dir, noted).checkAll()
+		n := revive(t, dir, noted)
+		n.checkOldAnswers()
+		n.checkOldReceipts()
+		switch protocol := n.Status(n.Find("a voter", func(s *validator.Status) bool { return s.Voting }).ID).Protocol; {
+		case protocol < ledger.FirstPayingProtocol:
+			n.KillAll()
+			n.Network = e2e.StartIn(t, dir, n.program())
+		case protocol < ledger.LatestProtocol:
+			n.payAfresh()
+			enact(t, n.Network, e2e.Binary(t), t.TempDir(), "--protocol", fmt.Sprint(ledger.LatestProtocol))
+		}
+		n.Find("the latest protocol", hasLatestProtocol)
+		n.payAfresh()
+		n.KillAll()
+		n.Resume()
+		n.checkAll()
 	})
 }
 
-// The audit that the release saved is resumed across the switch.
-func TestAStoredNetworkSwitchesItsProtocol(t *testing.T) {
-	t.Parallel()
-	dir := devnet.Dir(testdisk.Unpack(t, "testdata/c7b185c/amended.zip"))
-	n := revive(t, dir, notesIn(t, dir))
-	enact(t, n.Network, e2e.Binary(t), t.TempDir(), "--protocol", fmt.Sprint(ledger.LatestProtocol))
-	n.Find("the latest protocol", func(s *validator.Status) bool { return s.Protocol == ledger.LatestProtocol })
-	n.payAfresh()
-	n.KillAll()
-	n.Resume()
-	n.checkAll()
-}
+func hasLatestProtocol(s *validator.Status) bool { return s.Protocol == ledger.LatestProtocol }
 
 func (n *revived) checkAll() {
 	n.checkOldAnswers()
@@ -52,7 +57,7 @@ type revived struct {
 	lastKey   int
 }
 
-// revive runs `tidewater dev` on a stored folder. The ports that it had may be taken, so every process gets another.
+// revive runs `tidewater dev` on a stored folder, and keeps it from switching. The ports that it had may be taken, so every process gets another.
 func revive(t *testing.T, dir devnet.Dir, noted *notes) *revived {
 	genesis, err := dir.ReadGenesis()
 	check(t, err)
@@ -78,8 +83,12 @@ func revive(t *testing.T, dir devnet.Dir, noted *notes) *revived {
 		check(t, os.WriteFile(file, []byte(strings.NewReplacer(moves...).Replace(string(read(t, file)))), 0o600))
 	}
 	n := &revived{t: t, noted: noted, addresses: strings.Join(peers, ","), lastKey: keysBelow}
-	n.Network = e2e.StartIn(t, dir, []string{"env", "TIDEWATER_PEERS=" + n.addresses, e2e.Binary(t)})
+	n.Network = e2e.StartIn(t, dir, n.program(), fmt.Sprint("--protocol=", ledger.NewRoster(genesis).Protocol))
 	return n
+}
+
+func (n *revived) program() []string {
+	return []string{"env", "TIDEWATER_PEERS=" + n.addresses, e2e.Binary(n.t)}
 }
 
 // checkOldAnswers also submits every old entry again. The balances and the audit show that none is executed twice.

@@ -48,6 +48,7 @@ const (
 	Internal         Code = "internal"
 	Learning         Code = "learning"
 	WrongKey         Code = "wrong_key"
+	SwitchNeeded     Code = "switch_needed"
 	Unavailable      Code = "unavailable"
 )
 
@@ -61,7 +62,7 @@ var Statuses = map[Code]int{
 	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
 	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,
-	Internal: 500, Learning: 503, WrongKey: 503, Unavailable: 503,
+	Internal: 500, Learning: 503, WrongKey: 503, SwitchNeeded: 503, Unavailable: 503,
 }
 
 // Problem is an error in the form of RFC 9457.

@@ -52,6 +52,8 @@ func ProblemOf(err error) *api.Problem {
 	case errors.Is(err, client.ErrOverloaded):
 		return api.Problemf(api.Overloaded,
 			"too much is pending, and none of this request was submitted; send it again shortly")
+	case errors.Is(err, client.ErrSwitchNeeded):
+		return api.Problemf(api.SwitchNeeded, "%v; none of this request was submitted, so send it again after that", err)
 	case errors.Is(err, client.ErrForeignAccount):
 		return api.Problemf(api.ForeignAccount, "%v", err).At("account")
 	case errors.Is(err, client.ErrNotReturnable):

@@ -239,7 +239,7 @@ func (r *KeyFile) run(key ledger.Key, next *watchedKey) *rotation {
 
 // isBusy reports whether a call of the client may succeed if it is only made again.
 func isBusy(err error) bool {
-	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrFeedStuck)
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrFeedStuck) || errors.Is(err, client.ErrSwitchNeeded)
 }
 
 // loggedKey returns the long-term key that the log gives the processor, at or after the rotation if that is logged.
