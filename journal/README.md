@@ -384,6 +384,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A gateway that was not current refused committed requests](bug-239-stale-gateway-refuses.md)
 - [A payee's memo key had paid transfers refused](bug-240-payees-memo-key-refuses-paid-transfers.md)
 - [A webhook skipped events in silence](bug-241-webhook-skipped-events.md)
+- [A webhook's cursor is its receiver's](a-cursor-is-its-receivers.md): the URL and a secret decide whether it holds, and the machine does not.
 - [242: a webhook's unread cursor was overwritten](bug-242-unread-cursor.md)
 - [Sound rows of a pain.001 were rejected for their date](bug-243-sound-rows-get-dt01.md)
 - [`pay` made a third of a routed payroll lapse](bug-244-pay-made-holds-lapse.md)

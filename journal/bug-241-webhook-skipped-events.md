@@ -1,6 +1,6 @@
 # A webhook skipped events in silence
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-08. Commit: e0575b3. Status: superseded by [a cursor is its receiver's](a-cursor-is-its-receivers.md).
 
 **Found** by a model that tested the connectors. An `after` that was too high could not be corrected. A folder that was copied from a standby brought another receiver's cursor.
 

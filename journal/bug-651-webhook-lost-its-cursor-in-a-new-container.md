@@ -1,6 +1,6 @@
 # 651: a webhook with a new URL lost its cursor in a new container
 
-Date: 2027-01-09. Commit: d79a3ef. Status: current.
+Date: 2027-01-09. Commit: d79a3ef. Status: superseded by [a cursor is its receiver's](a-cursor-is-its-receivers.md).
 
 **Found by** a model that read the fix of [241](bug-241-webhook-skipped-events.md). A new `url` needs a restart, and a container gets a new name with each.
 The webhook then sent all events again or, with a horizon, stopped. e0575b3's guide promises that it goes on.

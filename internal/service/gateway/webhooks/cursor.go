@@ -20,12 +20,16 @@ type cursor struct {
 	After uint64 `json:"after"`
 	// Sending, if it is beyond After, is the last event of a message that the receiver may have seen. A restart makes the same message.
 	Sending uint64 `json:"sending"`
+	// Previous is the last event of the message before that one, or 0 if that is not known.
+	Previous uint64 `json:"previous,omitempty"`
 }
 
 type cursorFile struct {
 	cursor
 	Check string `json:"check"` // against damage, and files of another ledger, which could skip events
-	origin
+	notes
+	// Unnoted marks a cursor that 537f0ad took over from a release that kept no notes. It is only read.
+	Unnoted uint64 `json:"unnoted,omitempty"`
 }
 
 // digest names two positions of this processor in this ledger.
@@ -42,12 +46,11 @@ func (s *sender) load() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return err
 	}
-	if err == nil && json.Unmarshal(text, &file) == nil && file.Check == s.digest(file.After, file.Sending) {
-		s.resume(file)
-	} else if err == nil {
+	if err == nil && (json.Unmarshal(text, &file) != nil || file.Check != s.digest(file.After, file.Sending)) {
+		file = cursorFile{}
 		s.log.Warn("a webhook's cursor is damaged or of another ledger, so its events are sent again", "file", s.cursorPath())
 	}
-	s.applySettings()
+	s.resume(file)
 	s.position.Set(float64(s.at.After))
 	return nil
 }
@@ -57,9 +60,7 @@ func (s *sender) save() {
 	s.saved = time.Now()
 	err := durable.MkdirAll(s.Dir, 0o700)
 	if err == nil {
-		now := s.present() // the folder may be new
-		s.origin.Folder, s.origin.Mount = now.Folder, now.Mount
-		err = durable.WriteJSON(s.cursorPath(), cursorFile{s.at, s.digest(s.at.After, s.at.Sending), s.origin}, 0o600)
+		err = durable.WriteJSON(s.cursorPath(), cursorFile{cursor: s.at, Check: s.digest(s.at.After, s.at.Sending), notes: s.notes}, 0o600)
 	}
 	if err != nil {
 		s.diskReminders.Do(func() {

@@ -105,6 +105,7 @@ func (s *sender) post(ctx context.Context, m message) error {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "tidewater")
+	request.Header.Set("Tidewater-Previous", strconv.FormatUint(s.at.Previous, 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))

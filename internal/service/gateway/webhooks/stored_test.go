@@ -25,8 +25,8 @@ func TestAStoredCursorHolds(t *testing.T) {
 			Options: Options{Network: genesis.Hash(), Processor: ledger.Authority, Dir: dir + "/side/quiet/webhooks"},
 			Webhook: hooks[0], log: slog.New(slog.DiscardHandler), position: prometheus.NewGauge(prometheus.GaugeOpts{}),
 		}
-		if err := s.load(); err != nil || s.at.After <= s.after() || s.origin.skip != (skip{0, s.after()}) {
-			t.Errorf("it begins after %d, with the notes %+v: %v", s.at.After, s.origin, err)
+		if err := s.load(); err != nil || s.at.After <= s.after() || s.skip != (skip{0, s.after()}) {
+			t.Errorf("it begins after %d, with the notes %+v: %v", s.at.After, s.notes, err)
 		}
 	})
 }

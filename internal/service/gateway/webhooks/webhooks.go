@@ -60,8 +60,8 @@ type sender struct {
 	log               *slog.Logger
 	position, failing prometheus.Gauge
 
+	notes
 	at            cursor
-	origin        origin
 	saved         time.Time
 	diskReminders rate.Sometimes
 }
@@ -121,6 +121,9 @@ func (s *sender) deliver(ctx context.Context, m message) (next message, taken bo
 	var ahead sync.WaitGroup
 	if m.full {
 		ahead.Go(func() { next, _ = s.compose(ctx, cursor{After: m.through}, cap(m.body)) }) // after an error, run composes it again
+	}
+	if s.at.Sending <= s.at.After {
+		s.at.Previous = s.at.Sending
 	}
 	s.at.Sending = m.through
 	s.save()

@@ -98,6 +98,7 @@ func (s *evens) Await(ctx context.Context, position uint64) error {
 
 type attempt struct {
 	id, body    string
+	previous    string
 	first, last uint64
 }
 
@@ -138,7 +139,7 @@ func newRig(t *testing.T, end uint64) *rig {
 			t.Errorf("%d events from %d to %d", len(events), first, last)
 		}
 		select {
-		case r.attempts <- attempt{request.Header.Get("webhook-id"), string(body), first, last}:
+		case r.attempts <- attempt{request.Header.Get("webhook-id"), string(body), request.Header.Get("Tidewater-Previous"), first, last}:
 			w.Header().Set("Location", "/elsewhere")
 			w.WriteHeader(<-r.statuses)
 		case <-request.Context().Done():
@@ -207,6 +208,27 @@ func TestAMessageStaysTheSameUntilItIsTaken(t *testing.T) {
 	r.end.Store(22)
 	r.start("", 0)
 	r.expect(22, 22, http.StatusOK)
+}
+
+func TestAMessageNamesTheEventBeforeIt(t *testing.T) {
+	r := newRig(t, 11)
+	stop := r.start("batch = 3", 0)
+	attempts := []attempt{r.expect(2, 6, http.StatusOK), r.expect(8, 10, http.StatusOK, stop)}
+	stop = r.start("batch = 3", 0)
+	attempts = append(attempts, r.expect(8, 10, http.StatusOK))
+	r.awaitGauge("position", 11)
+	stop()
+	r.end.Store(12)
+	stop = r.start("", 0)
+	attempts = append(attempts, r.expect(12, 12, http.StatusOK, stop))
+	r.end.Store(16)
+	r.start("after = 14", 0)
+	attempts = append(attempts, r.expect(16, 16, http.StatusOK))
+	for i, want := range []string{"0", "6", "6", "10", "0"} {
+		if attempts[i].previous != want {
+			t.Errorf("message %d follows %s, and not %s", i, attempts[i].previous, want)
+		}
+	}
 }
 
 func TestADoubtfulCursorSkipsNothing(t *testing.T) {
