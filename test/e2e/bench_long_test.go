@@ -86,18 +86,29 @@ func TestBenchAcrossHosts(t *testing.T) {
 
 	out := t.TempDir()
 	file := func(name any) string { return filepath.Join(out, fmt.Sprint(name)) }
-	start := time.Now().Add(8 * time.Second).Unix()
 	victim := strings.TrimSpace(host(2, "choose", "--count", "1").Stdout)
-	var jobs []func() Result
-	for i := range 2 {
-		jobs = append(jobs,
-			Go(t, "host", "--dir", dirs[i], "sample", "--for", "12s", "--interval", "1s", "--out", file(i)),
-			Go(t, "host", "--dir", dirs[i], "wipe", "--restart", "--ids", victim, "--at", fmt.Sprint(start+1)),
-			Go(t, "bench", "--dir", dirs[2+i], "--share", fmt.Sprint(i, "/2"), "--start-at", fmt.Sprint(start),
-				"--rate", "1000", "--duration", "3s", "--out", file(2+i)))
+	play := func(lead time.Duration) (results []Result) {
+		start := time.Now().Add(lead).Unix()
+		var jobs []func() Result
+		for i := range 2 {
+			jobs = append(jobs,
+				Go(t, "host", "--dir", dirs[i], "sample", "--for", fmt.Sprint(lead+4*time.Second), "--interval", "1s", "--out", file(i)),
+				Go(t, "host", "--dir", dirs[i], "wipe", "--restart", "--ids", victim, "--at", fmt.Sprint(start+1)),
+				Go(t, "bench", "--dir", dirs[2+i], "--share", fmt.Sprint(i, "/2"), "--start-at", fmt.Sprint(start),
+					"--rate", "1000", "--duration", "3s", "--out", file(2+i)))
+		}
+		for _, wait := range jobs {
+			results = append(results, wait())
+		}
+		return results
 	}
-	for _, wait := range jobs {
-		wait().Must(t)
+	results := play(8 * time.Second)
+	// A load host that has missed its start sends nothing. TestANewClientIsWritingWithinEightSeconds limits that wait, in simulated time.
+	if slices.ContainsFunc(results, func(r Result) bool { return strings.Contains(r.Stderr, "allow more time to connect") }) {
+		results = play(time.Minute)
+	}
+	for _, r := range results {
+		r.Must(t)
 	}
 	var s struct {
 		result.Summary

@@ -13,7 +13,7 @@ import (
 )
 
 // Long rounds make batches that are cut out of a load that two cores can bear. One member is dead, so the
-// others need each other's shards.
+// others need each other's shards. Whether they use them depends on timing, so TestMembersRebuildLargeBatches counts that.
 func TestLargeBatchesTravelAsShards(t *testing.T) {
 	t.Parallel()
 	n := Start(t, "--committees", "1", "--committee-size", "4", "--gateways", "0", "--round", "1s")
@@ -23,18 +23,10 @@ func TestLargeBatchesTravelAsShards(t *testing.T) {
 	if s.Offered == 0 || s.Committed != s.Offered || s.Wrong != 0 || !s.Audited {
 		t.Fatalf("%+v", s)
 	}
-	rebuilders := 0
 	for _, v := range n.Validators[:3] {
-		metrics := metricsAt(t, v.StatusURL)
-		if strings.Contains(metrics, `kind="peer_shunned"`) {
+		if strings.Contains(metricsAt(t, v.StatusURL), `kind="peer_shunned"`) {
 			t.Errorf("validator %d has shunned another", v.ID)
 		}
-		if strings.Contains(metrics, `kind="batch_rebuilt"`) {
-			rebuilders++
-		}
-	}
-	if rebuilders < 2 {
-		t.Errorf("%d members rebuilt a batch", rebuilders)
 	}
 }
 

@@ -92,6 +92,16 @@ func (v *Validator) Get(page string, value any) error {
 	return node.Read(v.fleet.t.Context(), v.fleet.HTTP, v.Address(httpPort), page, func(body io.Reader) error { return json.NewDecoder(body).Decode(value) })
 }
 
+// Metrics returns that page of the status port.
+func (v *Validator) Metrics() string {
+	var text strings.Builder
+	v.fleet.must(node.Read(v.fleet.t.Context(), v.fleet.HTTP, v.Address(httpPort), "/metrics", func(body io.Reader) error {
+		_, err := io.Copy(&text, body)
+		return err
+	}))
+	return text.String()
+}
+
 // Gateway is a Program.
 type Gateway struct {
 	Program

@@ -1,9 +1,9 @@
 package audit_test
 
 import (
-	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,46 +12,40 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
-// narrowLink returns a maker of proxies, which together bring so many bytes a second.
-func narrowLink(t *testing.T, pace int) func(address string) string {
-	const piece = 4 << 10
-	limiter := rate.NewLimiter(rate.Limit(pace), piece)
-	carry := func(near net.Conn, address string) {
-		defer near.Close()
-		far, err := net.Dial("tcp", address)
-		if err != nil {
-			return
-		}
-		defer far.Close()
-		go func() { _, _ = io.Copy(far, near) }()
-		for data, n := make([]byte, piece), 0; err == nil; {
-			if n, err = far.Read(data); err == nil && limiter.WaitN(t.Context(), n) == nil {
-				_, err = near.Write(data[:n])
-			}
-		}
-	}
-	return func(address string) string {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { listener.Close() })
-		go func() {
-			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				go carry(near, address)
-			}
-		}()
-		return listener.Addr().String()
-	}
+// narrowLink returns a wrapper of connections, which together bring so many bytes a second.
+func narrowLink(pace int) func(net.Conn) net.Conn {
+	limiter := rate.NewLimiter(rate.Limit(pace), 4<<10)
+	return func(c net.Conn) net.Conn { return narrowed{c, limiter} }
+}
+
+type narrowed struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c narrowed) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), c.limiter.Burst())])
+	time.Sleep(c.limiter.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+// simulate runs a test in simulated time, and then lets sleeping goroutines end.
+func simulate(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		test(t)
+	})
 }
 
 // Each of the last two blocks needs six seconds.
-func TestAnAuditGetsLargeBlocksThroughANarrowLink(t *testing.T) {
-	t.Parallel()
+func TestAnAuditGetsLargeBlocksThroughANarrowLink(t *testing.T) { simulate(t, getLargeBlocks) }
+
+func getLargeBlocks(t *testing.T) {
 	s, traffic := payments(1, 2)
 	s.Seal(traffic.Transfers(20, 1000)...)
 	last := s.Seal(traffic.Transfers(20, 1000)...)
-	network := fleetBehind(t, s, narrowLink(t, catchup.BlockSize(last)/6), func(request wire.Message) (wire.Message, time.Duration) {
+	network := fleetBehind(t, s, narrowLink(catchup.BlockSize(last)/6), func(request wire.Message) (wire.Message, time.Duration) {
 		if m, ok := request.(*wire.GetBlocks); ok {
 			m.Count = min(m.Count, 1)
 		}
@@ -63,8 +57,9 @@ func TestAnAuditGetsLargeBlocksThroughANarrowLink(t *testing.T) {
 }
 
 // The log grows only when the silent validator is asked, so the block is there for all the time that it is waited for.
-func TestTheTrialOfASilentValidatorIsShort(t *testing.T) {
-	t.Parallel()
+func TestTheTrialOfASilentValidatorIsShort(t *testing.T) { simulate(t, trySilentValidator) }
+
+func trySilentValidator(t *testing.T) {
 	s, _ := payments(1, 3)
 	last, grown := s.State.Height(), make(chan time.Time, 1)
 	honest := func(request wire.Message) (wire.Message, time.Duration) {
