@@ -4,6 +4,7 @@
 package memfleet
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -97,8 +98,10 @@ func (f *Fleet) end() {
 	}
 }
 
-func (f *Fleet) logger(name string) *slog.Logger {
-	file, err := os.OpenFile(filepath.Join(f.logs, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+func (f *Fleet) log(name ...any) string { return filepath.Join(f.logs, fmt.Sprint(name...)+".log") }
+
+func (f *Fleet) logger(path string) *slog.Logger {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	f.must(err)
 	f.t.Cleanup(func() { file.Close() })
 	return slog.New(slog.NewTextHandler(file, nil))

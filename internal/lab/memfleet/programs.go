@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/memnet"
@@ -22,9 +23,9 @@ import (
 type Program struct {
 	*memnet.Host
 	DataDir string
+	Log     string // a file
 
 	fleet *Fleet
-	name  string
 	run   func(context.Context, *slog.Logger) error
 	stop  func()
 }
@@ -33,11 +34,11 @@ type Program struct {
 func (p *Program) Start() {
 	p.Stop()
 	ctx, cancel := context.WithCancel(context.Background())
-	t, log, ended := p.fleet.t, p.fleet.logger(p.name), make(chan struct{})
+	t, log, ended := p.fleet.t, p.fleet.logger(p.Log), make(chan struct{})
 	go func() {
 		defer close(ended)
 		if err := p.run(ctx, log); ctx.Err() == nil {
-			t.Errorf("%s has ended: %v", p.name, err)
+			t.Errorf("the program of %s has ended: %v", filepath.Base(p.Log), err)
 		}
 	}()
 	p.stop = func() {
@@ -72,7 +73,7 @@ type Validator struct {
 }
 
 func (f *Fleet) newValidator(id ledger.ValidatorID) *Validator {
-	v := &Validator{ID: id, Program: Program{Host: f.net.NewHost(), DataDir: f.Dir.ValidatorData(id), fleet: f, name: fmt.Sprint("validator-", id)}}
+	v := &Validator{ID: id, Program: Program{Host: f.net.NewHost(), DataDir: f.Dir.ValidatorData(id), fleet: f, Log: f.log("validator-", id)}}
 	v.run = func(ctx context.Context, log *slog.Logger) error {
 		settings, err := config.Load(f.Dir.ValidatorConfig(id), v.Settings...)
 		if err != nil {
@@ -114,7 +115,7 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	f.must(err)
 	g := &Gateway{Program: Program{Host: f.net.NewHost(), DataDir: f.t.TempDir(), fleet: f}}
 	address := g.Address(httpPort)
-	g.name, g.Caller = fmt.Sprint("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
+	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
 	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial
 	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), f.Dir.GatewayGrants(p), config.RosterFileOf(f.Dir.ProcessorKey(p))
 	c.SettlementAccounts = make([]messages.AccountRange, 1)

@@ -144,10 +144,16 @@ func (n network) verify(t testing.TB, c *api.Caller, path string) (receipt struc
 }
 
 // audit returns every transfer up to a position, as an auditor finds them.
-func (n network) audit(t testing.TB, until uint64) (logged []api.Event) {
+func (n network) audit(t testing.TB, until uint64) []api.Event {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "entries.csv")
 	n.Run("audit", "--until", fmt.Sprint(until), "--entries", file).Must(t)
+	return transfersIn(t, file)
+}
+
+// transfersIn reads an audit's export of entries.
+func transfersIn(t testing.TB, file string) (logged []api.Event) {
+	t.Helper()
 	text, err := os.ReadFile(file)
 	must(t, err)
 	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()

@@ -12,10 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client/diskindex"
 	"github.com/tidewater-ledger/tidewater/internal/lab/harm"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 func folderBytes(dir string) (total int64) {
@@ -31,18 +32,21 @@ func folderBytes(dir string) (total int64) {
 // TestAHorizonBoundsTheFolderAndRepeatsNoKey pays steadily for several horizons, and then restarts the gateway from
 // no folder and from damaged ones, each time sending every transfer again.
 func TestAHorizonBoundsTheFolderAndRepeatsNoKey(t *testing.T) {
+	simulate(t, "", boundTheFolder)
+}
+
+func boundTheFolder(t *testing.T, n simulated) {
 	const horizon = 5 * time.Second
-	b := &backups{network: start(t)}
-	random := rand.New(rand.NewPCG(1, 3))
-	b.Kill(&b.Gateways[0].Process)
-	g := b.another(t, &b.Gateways[0], "--horizon="+horizon.String(), "--save-records=1000", "--save-every=1s")
-	c := callerOf(g)
-	awaitPath(t, c, "/readyz")
+	b, random := new(backups), rand.New(rand.NewPCG(1, 3))
+	g := n.ready(t, 0, gateway.Config{Horizon: horizon, Pace: diskindex.Pace{Records: 1000, Interval: time.Second}})
+	c := g.Caller
 	// A gateway that starts in the middle of the log does not see this, and must still know the key.
-	keyFile, rotation := b.Dir.ProcessorKey(0), keyDated(time.Now()).String()
+	keyFile, rotation := n.Dir.ProcessorKey(0), keyDated(time.Now()).String()
 	firstKey, err := os.ReadFile(keyFile)
 	must(t, err)
-	e2e.Run(t, "rotate-key", "--url", g.URL, "--token", g.Token, "--key", rotation).Must(t)
+	var rotated api.Result
+	must(t, c.Post(t.Context(), "/v1/rotations?wait=2m", map[string]any{"key": rotation}, &rotated))
+	want(t, "the rotation is posted", rotated.Posted(), true)
 
 	payBatch := func() {
 		batch := make([]api.Transfer, 500)
@@ -70,21 +74,21 @@ func TestAHorizonBoundsTheFolderAndRepeatsNoKey(t *testing.T) {
 	}
 
 	// The gateway had crashed before it renamed the next key's file, and the rotation's own key is forgotten by now.
-	b.Kill(&g.Process)
+	g.Stop()
 	must(t, errors.Join(os.Rename(keyFile, keyFile+".next-"+rotation), os.WriteFile(keyFile, firstKey, 0o600)))
 	for life := range 12 {
-		b.Wipe(&g.Process)
+		g.Wipe()
 		if life%4 != 0 {
 			_, err := harm.Restore(random, g.DataDir, b.dirs[8:])
 			must(t, err)
 			_, err = harm.File(random, g.DataDir)
 			must(t, err)
 		}
-		b.Restart(&g.Process)
+		g.Start()
 		awaitPath(t, c, "/readyz")
 		payBatch()
 		b.checkRetriesWithin(t, c, horizon)
-		b.checkHistoryWithinHorizon(t, c)
+		b.checkHistoryWithinHorizon(t, n, c)
 	}
 }
 
@@ -109,9 +113,9 @@ func (b *backups) checkRetriesWithin(t *testing.T, c *api.Caller, horizon time.D
 }
 
 // checkHistoryWithinHorizon compares all that the gateway keeps with an audit, which also fails on a repeated key.
-func (b *backups) checkHistoryWithinHorizon(t *testing.T, c *api.Caller) {
+func (b *backups) checkHistoryWithinHorizon(t *testing.T, n simulated, c *api.Caller) {
 	last := slices.MaxFunc(b.results, func(a, b api.Result) int { return int(a.Position) - int(b.Position) }).Position
-	b.deriveFrom(b.audit(t, last))
+	b.deriveFrom(n.audit(t, last))
 	refused(t, c, "GET", "/v1/events?after=0", nil, api.BeyondHorizon, "after")
 	refused(t, c, "GET", "/v1/accounts/0:0/statement", nil, api.BeyondHorizon, "after")
 	for account := 0; account < busyAccounts; {

@@ -1,10 +1,14 @@
+//go:build long
+
 package gateway_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -44,4 +48,17 @@ func (n simulated) stopValidators() {
 	for _, v := range n.Validators {
 		v.Stop()
 	}
+}
+
+// halt cuts half of the validators off, so that nothing can be sealed until the returned function is called.
+func (n simulated) halt() (resume func()) {
+	first, second := n.Validators[0].Hold(), n.Validators[1].Hold()
+	return func() { first(); second() }
+}
+
+// audit returns every transfer up to a position, as an auditor finds them.
+func (n simulated) audit(t *testing.T, until uint64) []api.Event {
+	file := filepath.Join(t.TempDir(), "entries.csv")
+	n.Audit(audit.Options{Until: &until, Files: audit.Files{Entries: file}})
+	return transfersIn(t, file)
 }
