@@ -113,7 +113,7 @@ func foundOld(t *testing.T) (*upgrader, *load) {
 	n := e2e.StartProgram(t, old, "--committees", "1", "--committee-size", "7", "--processors", "2", "--accounts", "200", "--epoch", "3s")
 	u, load := &upgrader{&changer{Network: n, t: t, dir: t.TempDir()}, old}, startLoad(t, n)
 	u.keepReceipt(load)
-	u.await(0, "have a checkpoint", func(s *validator.Status) bool { return s.Epoch > uint64(n.Genesis.Params.CheckpointEpochs) })
+	u.await(0, "have a checkpoint", func(s *validator.Status) bool { return s.Epoch > n.Genesis.Params.CheckpointEpochs })
 	return u, load
 }
 
@@ -145,7 +145,9 @@ func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 	u.replacePrograms(load, submit, wavering)
 	founded := u.Genesis.Protocol
 	u.await(straggler.ID, "say what it knows", func(s *validator.Status) bool { return s.Protocol == founded && s.LatestProtocol == founded })
-	u.await(0, "say what it knows", func(s *validator.Status) bool { return s.Protocol == founded && s.LatestProtocol == ledger.LatestProtocol })
+	u.await(0, "say what it knows", func(s *validator.Status) bool {
+		return s.Protocol == founded && s.LatestProtocol == ledger.LatestProtocol
+	})
 	e2e.GoProgram(t, u.old, "audit", "--dir", string(u.Dir), "--validator", "0")().Must(t)
 
 	follower := &devnet.Process{Command: []string{u.old, "audit", "--dir", string(u.Dir), "--follow", "--patience", "2s"}, Log: u.path("follower.log")}
