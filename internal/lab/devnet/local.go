@@ -139,11 +139,15 @@ func (l *Local) foundOrResume(shape Shape) (err error) {
 	if l.Genesis, err = l.Dir.ReadGenesis(); err != nil {
 		return err
 	}
-	if err := errors.Join(shape.Matches(l.Genesis), shape.checkKeep()); err != nil || !l.Resumed || shape.Keep == nil {
+	if err := errors.Join(shape.Matches(l.Genesis), shape.checkKeep()); err != nil || !l.Resumed {
 		return err
 	}
 	return each(len(l.Genesis.Validators), func(id int) error {
-		return config.Change(l.Dir.ValidatorConfig(ledger.ValidatorID(id)), "retention.keep", shape.keep().String())
+		path := l.Dir.ValidatorConfig(ledger.ValidatorID(id))
+		if err := config.Change(path, "waive_silent", "true"); err != nil || shape.Keep == nil { // an earlier release may have founded it
+			return err
+		}
+		return config.Change(path, "retention.keep", shape.keep().String())
 	})
 }
 

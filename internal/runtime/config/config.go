@@ -37,6 +37,8 @@ type Node struct {
 	Log        Log
 	Timing     validator.Timing
 	Retention  catchup.Retention
+
+	WaiveSilent bool
 }
 
 // Log says what is written to standard error.

@@ -96,6 +96,8 @@ func stallAdvice(status *Status, peers int) string {
 	case status.KnownHeight > status.Height:
 		return fmt.Sprintf("others have reached height %d, and this validator cannot fetch their blocks: check its network",
 			status.KnownHeight)
+	case status.Waits != nil:
+		return status.Waits.Advice
 	case !status.Current:
 		return "too few validators have come back for a quorum, or their disks are old: start the rest, and if they lost their disks, " +
 			`follow "A blackout" in the operators' guide; if the fleet has changed since this disk's last block, get a newer anchor first`

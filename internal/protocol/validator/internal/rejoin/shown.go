@@ -30,18 +30,34 @@ type outside struct {
 	since   []*proof.Sealed
 }
 
+// lost reports whether a header that someone has seen is of blocks that this validator's log should have, and lacks.
+// Every use of a client's seal or word asks this.
+func (r *Rejoiner) lost(h *proof.Header) bool {
+	from := r.from
+	if !r.resumed {
+		from = r.place()
+	}
+	return !r.trusted && h.Height > from.Height && !from.Excludes(h)
+}
+
+// gone reports whether a header shows more to be lost than a blackout can take.
+func (r *Rejoiner) gone(h *proof.Header) bool { return h.Height > r.env.Log.Height()+1 && r.lost(h) }
+
 // behindOutside reports whether a later block is known to have been on a quorum's disks.
 func (r *Rejoiner) behindOutside() bool {
 	height, by, override := r.anchor.Height, "its anchor", "move its anchors aside"
-	if s := r.shownSeal(); s != nil && s.Header.Height > height {
+	if s := r.shownSeal(); s != nil && s.Header.Height > height && r.lost(&s.Header) {
 		height, by, override = s.Header.Height, "a client or a newer validator", "restart this validator too with --trust-journal"
 	}
-	behind := height > r.env.Log.Height()+1
-	if behind && !r.env.Now.Before(r.nextHello) {
-		r.env.Event("disks_old", "a quorum is at height %d, but %s shows that height %d was sealed: going on would seal a second log; "+
-			"find a disk that has those blocks or, if the scheme accepts their loss, %s", r.env.Log.Height(), by, height, override)
+	if height <= r.env.Log.Height()+1 {
+		return false
 	}
-	return behind
+	r.wait = &Wait{For: "operators", Advice: fmt.Sprintf("a quorum is at height %d, but %s shows that height %d was sealed: going on would seal a second log; "+
+		"find a disk that has those blocks or, if the scheme accepts their loss, %s", r.env.Log.Height(), by, height, override)}
+	if !r.env.Now.Before(r.nextHello) {
+		r.env.Event("disks_old", "%s", r.wait.Advice)
+	}
+	return true
 }
 
 // shownSeal returns nil once the log has retired so many of its signers' keys that it may be a thief's.
@@ -69,16 +85,12 @@ func (r *Rejoiner) place() (p chain.Place) {
 
 // OnShown takes a client's last seal, which comes with the latest of its amendments.
 func (r *Rejoiner) OnShown(m *wire.Status) {
-	if m.Head == nil || r.trusted || r.rejoined {
+	if m.Head == nil || r.rejoined {
 		return
 	}
-	h, from := &m.Head.Header, r.from
-	if !r.resumed {
-		from = r.place()
-	}
-	kept := r.shownSeal()
+	h, kept := &m.Head.Header, r.shownSeal()
 	news := len(r.since) < keptSeals && (kept == nil || h.Height > kept.Header.Height)
-	if h.Height <= from.Height || from.Excludes(h) || !news && r.rivalOf(h) == nil {
+	if !r.lost(h) || !news && r.rivalOf(h) == nil {
 		return
 	}
 	roster := r.env.Log.Roster()

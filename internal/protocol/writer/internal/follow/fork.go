@@ -41,7 +41,7 @@ type probe struct {
 // NewWitness begins with the seal that the index has kept.
 func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 	w := &Witness{env: f.env, head: f.peers.head, fetcher: f, stored: stored, probes: map[ledger.ValidatorID]*probe{}}
-	w.shown, w.started = map[ledger.ValidatorID]bool{}, f.env.Now
+	w.shown, w.invited, w.started = map[ledger.ValidatorID]bool{}, map[ledger.ValidatorID]bool{}, f.env.Now
 	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
 		if w.seal = w.keeper.LastSeal(); w.seal != nil {
 			w.place = chain.PlaceOf(&w.seal.Header)

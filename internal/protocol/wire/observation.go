@@ -1,0 +1,46 @@
+package wire
+
+import (
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Inquiry asks a processor or a validator what it last saw of the log, and what time it is. Only a validator under protocol 6 or
+// later sends one, so whoever gets it may answer, whatever it knows of the protocol in force.
+type Inquiry struct {
+	Nonce  ledger.Nonce // of the asker's start
+	Height uint64       // the asker's; a client that has a later seal shows that too
+}
+
+// Code implements canon.Value.
+func (m *Inquiry) Code(c *canon.Codec) {
+	m.Nonce.Code(c)
+	canon.U64(c, &m.Height)
+}
+
+// Observation answers an Inquiry. It proves nothing, so it can give or withhold only its sender's own consent.
+type Observation struct {
+	Nonce ledger.Nonce
+	Clock int64 // the sender's, in Unix nanoseconds
+	// The rest is from the last header that the sender knows of, and is zero if it knows of none. Roster is also zero if a client has
+	// followed to that header and lacks its seal.
+	Height, Position uint64
+	Time             int64
+	Roster           canon.Hash
+}
+
+// Code implements canon.Value.
+func (m *Observation) Code(c *canon.Codec) {
+	m.Nonce.Code(c)
+	canon.U64(c, &m.Clock)
+	canon.U64(c, &m.Height)
+	canon.U64(c, &m.Position)
+	canon.U64(c, &m.Time)
+	m.Roster.Code(c)
+}
+
+// Header returns as much of that header as the message has.
+func (m *Observation) Header() *proof.Header {
+	return &proof.Header{Height: m.Height, Position: m.Position, Time: m.Time, Roster: m.Roster}
+}
