@@ -22,6 +22,9 @@ var oneWay = [4][4]time.Duration{
 
 // host is a place on the network: a validator's machine or a client.
 type host struct {
+	// inquired, if not nil, answers for a processor that has no process.
+	inquired func(from *host, m *wire.Inquiry)
+
 	index    int
 	name     string
 	peer     wire.Peer
@@ -141,6 +144,10 @@ func (w *world) carry(from, to *host, m wire.Message) {
 }
 
 func (w *world) arrive(from, to *host, m wire.Message) {
+	if inquiry, ok := m.(*wire.Inquiry); ok && to.inquired != nil && w.referee.height() > 0 {
+		to.inquired(from, inquiry)
+		return
+	}
 	if !to.up() {
 		w.refused(from, to)
 		return

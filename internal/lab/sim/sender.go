@@ -22,7 +22,8 @@ type sender struct {
 	logged  []*ledger.Bundle
 	// A frugal sender keeps to the library's rules, which matter when bytes are scarce: it has each bundle in one slot
 	// at a time, within its quota, and tells a whole committee only of the oldest.
-	frugal bool
+	frugal  bool
+	perjure perjury // nil if it is honest about what it has seen
 }
 
 // awaited is a bundle that is resent until it is sealed.
@@ -39,6 +40,8 @@ type awaited struct {
 func newSender(w *world, p ledger.ProcessorID) *sender {
 	s := &sender{w: w, writer: w.secrets.Writer(p, 1)}
 	s.host = w.addHost("sender", wire.Peer{Role: wire.Processor, ID: uint16(p), Connection: 1}, w.random.IntN(len(oneWay)))
+	s.host.inquired = s.observe
+	s.knock()
 	s.await(s.writer.Swap)
 	w.every(beat/4, s.resend)
 	w.every(pick(w.random, beat, 2*beat, 10*beat), s.offer)
