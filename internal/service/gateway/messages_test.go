@@ -36,13 +36,9 @@ type banks struct {
 	written [][]byte // by the gateways
 }
 
+// TestInstantPayments shares one network among parts that each use accounts of their own.
 func TestInstantPayments(t *testing.T) {
 	t.Parallel()
-	playInstantPayments(t)
-}
-
-// playInstantPayments shares one network among parts that each use accounts of their own. It returns all that the gateways wrote.
-func playInstantPayments(t *testing.T) [][]byte {
 	n := network{e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=3", "--accounts=1500", "--epoch=5s",
 		"--currency=TND:3", "--time-limit=90s", "--directory", filepath.Join(e2e.Root(), "docs", "directory.csv"))}
 	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1]), meddler: callerOf(&n.Gateways[2])}
@@ -80,7 +76,7 @@ func playInstantPayments(t *testing.T) [][]byte {
 	t.Run("false recalls", b.testFalseRecalls)
 	t.Run("a new key and a lost disk", b.testNewKeyAndLostDisk)
 	t.Run("validators read nothing", b.testValidatorsReadNothing)
-	return b.written
+	t.Run("the published schemas", b.testPublishedSchemas)
 }
 
 // sample returns a message of the guide, or one in a scheme's shape, with this network's currency and a time of acceptance.

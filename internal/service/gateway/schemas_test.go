@@ -1,5 +1,3 @@
-//go:build long
-
 package gateway_test
 
 import (
@@ -9,13 +7,14 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/published"
 )
 
-func TestMessagesFollowThePublishedSchemas(t *testing.T) {
+// testPublishedSchemas comes last, since it takes all that the gateways have written for the other parts.
+func (b *banks) testPublishedSchemas(t *testing.T) {
 	schemas := published.Fetch(t)
 	messages := []string{sample(t, "pacs.008"), sample(t, "pacs.002"), sample(t, "pacs.004")}
 	for _, name := range []string{"pacs.008.routed", "pacs.028", "camt.056", "camt.029", "pain.001"} {
 		messages = append(messages, sample(t, name))
 	}
-	for _, written := range playInstantPayments(t) {
+	for _, written := range b.written {
 		messages = append(messages, string(written))
 	}
 	must(t, schemas.Validate(t, messages...))
