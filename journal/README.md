@@ -101,6 +101,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [A payee declares its settlement accounts](settlement-accounts.md): its gateway refuses a customer's payment through any other.
 - [Paying a file](paying-a-file.md): the keys are the only state, and rows go side by side.
 - [Recalls, inquiries and routing by BIC](recalls-and-routing.md): a recall is a transfer of nothing, and the payee's directory decides.
+- [One identifier gets one verdict](one-verdict.md): a rejection is logged under the transaction's own keys, so no delayed copy is paid.
 - [What a single pacs.008 costs its payee](cost-of-a-message.md): half the allocations gave a third more, and five times is out of reach with two requests for each payment.
 - [The TypeScript package](typescript.md): generated types, retries of the same bytes, and a verifier that shares no code.
 - [Receipts only for their parties](receipts-for-parties.md): a validator proves a refusal with the asker's own update.

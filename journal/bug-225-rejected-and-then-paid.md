@@ -1,6 +1,6 @@
 # A transaction was rejected at one gateway, and a copy at another took effect
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-08. Commit: e0575b3. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that tested the ISO 20022 connector, and one that checked the promises. A payment waited at a gateway that was cut off, got `AC01` at a standby with an older directory, and was then paid. A recall got `AM09` after its hold was refused, and an earlier copy was then delivered.
 

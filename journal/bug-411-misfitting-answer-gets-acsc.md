@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: e0575b3. Status: current.
 
+*A misfit now gets `PDNG` in place of `RJCT`, and what was left is no longer a fault: see [one verdict](one-verdict.md).*
+
 **Found by** a model that tested the fixes. It had a wrong sum, or named another kind of message, and the payment was settled.
 
 **Cause.** The fix of 226 let an ended payment's status stand for every such answer.

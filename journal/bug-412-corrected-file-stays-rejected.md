@@ -1,6 +1,6 @@
 # A corrected file stayed rejected
 
-Date: 2027-01-08. Commit: e0575b3. Status: current.
+Date: 2027-01-08. Commit: e0575b3. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that tested the fixes. Its debtor's bank was not listed, and it got `AC01` again with `DbtrAgtAcct`.
 

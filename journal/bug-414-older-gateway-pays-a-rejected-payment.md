@@ -1,6 +1,6 @@
 # A gateway of e0575b3 pays what a newer one has rejected
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that tested the fix of [225](bug-225-rejected-and-then-paid.md). It takes two gateways of one processor, of different releases and with different directories.
 

@@ -1,6 +1,6 @@
 # A rejected transaction was paid by a copy that waited elsewhere
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that tested the clients. A payment waited at a gateway that was cut off. The standby rejected a copy, for a local time under another header, or for a settlement account that its directory did not give. The first copy was then paid.
 

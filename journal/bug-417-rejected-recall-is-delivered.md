@@ -1,6 +1,6 @@
 # A rejected recall was delivered
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that tested the clients. The recall of a payment that was still pending got `RJCT` `AG09`. Its copy at another gateway got `ACTC` once the payment was logged.
 

@@ -1,6 +1,6 @@
 # Each resend of a rejected transaction logged another claim
 
-Date: 2027-01-09. Commit: 0d4db6c. Status: current.
+Date: 2027-01-09. Commit: 0d4db6c. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that read the fix of [416](bug-416-rejected-and-paid-by-a-waiting-copy.md).
 

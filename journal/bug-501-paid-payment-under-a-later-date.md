@@ -8,6 +8,6 @@ Date: 2027-01-09. Commit: 0d4db6c. Status: current.
 
 **Fix.** `AM05` comes before a later day. `ACSC` was not chosen: tomorrow's payment under a reused `TxId` would then pass for paid.
 
-**Test.** `TestAPaidPaymentUnderALaterDateIsToldThatItsIdentifierIsTaken`.
+**Test.** `TestTheAdviceOfARejectionPaysNoRowTwice`.
 
 **Cost.** A transaction that got `DT01` gets `AM05` once its correction is logged.

@@ -1,6 +1,6 @@
 # 650: some rejections that came of a header had no fence
 
-Date: 2027-01-09. Commit: d79a3ef. Status: current.
+Date: 2027-01-09. Commit: d79a3ef. Status: superseded by [one verdict](one-verdict.md).
 
 **Found by** a model that followed a lead on [416](bug-416-rejected-and-paid-by-a-waiting-copy.md). One delayed copy was paid after `RJCT` in four cases: the header contradicted an element, the message's version lacked one,
 a `PmtInf` gave the debtor's account another currency, or it made the payment too large.

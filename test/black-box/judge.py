@@ -405,9 +405,19 @@ class Judge:
             answers |= {(x["p"], "refuse" if status == "RJCT" else "accept") for status in re.findall("<TxSts>(AC..|RJCT)", x["body"])}
         return payments, returns, answers
 
+    def identifiers(self) -> dict[int, dict[object, int]]:
+        """The identifier of every payment and return that a processor sent, sound or not, with the most claims that it takes."""
+        found: dict[int, dict[object, int]] = defaultdict(dict)
+        for x in self.lines["sent"]:
+            for n, text in enumerate(re.findall("<CdtTrfTxInf>.*?</CdtTrfTxInf>|<TxInf>.*?</TxInf>", x["body"])):
+                uetr, name = tag("UETR", text), tag("TxId", text) or tag("RtrId", text)
+                found[x["p"]][number(uetr) if uetr else name or (tag("MsgId", x["body"]), n)] = 2 * bool(name) if uetr else 1
+        return found
+
     def senders(self, sent):
         """B8: every entry with a key was asked for, by its own processor. Where the gateway makes the key, one request gives one entry."""
         payments, returns, answers = self.messages()
+        rejectable = self.identifiers()
         answered = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
         rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
@@ -429,6 +439,10 @@ class Judge:
                 ok = e["linked"] and (p, key) not in keys
             elif ((p, key), contents(kind, e)) in sent:
                 ok = True
+            elif kind == "transfer" and re.fullmatch("RJCT [A-Z0-9]{4}", e["reference"]):
+                name = key if key in rejectable[p] else next((x for x in rejectable[p] if not isinstance(x, int)), None)
+                ok = name is not None and (e["amount"], e["outcome"], e["from"]) == ("0", "expired", e["to"])
+                due += rejectable[p].pop(name, 0)
             elif kind == "transfer" and e["returns"]:
                 names = returns[p, int(e["amount"]), (self.entry(int(e["returns"])) or e)["reference"] or self.held_as(int(e["returns"]))]
                 ok = names and names.pop()

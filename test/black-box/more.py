@@ -1092,11 +1092,11 @@ class Bank(Operator):
         self.offered = set()
 
     def send(self, gateways, xml, seconds=60):
-        """Until the status is final. Gives (status, reason, position)."""
+        """Until the status is final, or an answer is not taken. Gives (status, reason, position)."""
         end, g = now() + seconds, self.rng.choice(gateways)
         while now() < end:
             code, a = self.get(g, "/v1/iso20022/messages", raw=xml, wait=3)
-            if code == 200 and tag("TxSts", a) != "PDNG":
+            if code == 200 and (tag("TxSts", a) != "PDNG" or "pacs.002" in xml and tag("Cd", a) not in (None, "NARR")):
                 return tag("TxSts", a), tag("Cd", a), int(tag("ClrSysRef", a) or 0)
             if code == 400:
                 return "refused", a["code"], 0
@@ -1168,7 +1168,9 @@ def iso(r):
     expect("I4 P12", s.send([a], order(1, "iso-a", p=2, uetr=new()))[:2], ("RJCT", "AG01"), "another processor's debtor")
     u = new()
     s.pay(order(1, "iso-a", uetr=u, currency="USD"))
-    expect("I4", (s.pay(order(1, "iso-a", uetr=u))[0], s.balance(a, 1)), ("ACSC", 990), "a payment that was corrected and sent again")
+    for g in s.c.of[0] * 2:
+        expect("I1 I4", (s.pay(order(1, "iso-a", uetr=u), g)[:2], s.balance(a, 1)), (("RJCT", "AM03"), 1000), "a sound copy of a rejected payment")
+    expect("I4", (s.pay(order(1, "iso-a", uetr=new()))[0], s.balance(a, 1)), ("ACSC", 990), "its correction, under a new identifier")
 
     # Identifiers.
     for index, first, second in ((2, dict(txid="T2"), dict(txid="T2", uetr=new())), (3, dict(txid="T3", uetr=new()), dict(txid="T3")),
@@ -1191,8 +1193,8 @@ def iso(r):
     # Answers.
     delivered, told = s.offer(a, order(10, "iso-e", uetr=(u := new()), limit=3))
     for what, names in (("a wrong EndToEndId", "<OrgnlEndToEndId>iso-d0</OrgnlEndToEndId>" + by(u)), ("an unknown UETR", by(new()))):
-        expect("I2", s.send([b], pacs002(names, "ACSP"))[:2], ("RJCT", "AG09"), "an answer with " + what)
-    expect("I2", s.send([a], pacs002(by(u), "ACSP"))[:2], ("RJCT", "AG09"), "the payer accepts its own payment")
+        expect("I2", s.send([b], pacs002(names, "ACSP"))[:2], ("PDNG", "AG09"), "an answer with " + what)
+    expect("I2", s.send([a], pacs002(by(u), "ACSP"))[:2], ("PDNG", "AG09"), "the payer accepts its own payment")
     expect("I1 I9", told()[:2], ("RJCT", "AB05"), "an unanswered payment")
     expect("I2 I9", (s.reply([b], "iso-e", by(u), "ACSP")[:2], s.balance(b, 10), s.balance(a, 10)), (("RJCT", "AB05"), 1000, 1000), "a late acceptance")
     expect("I9", s.pay(order(10, "iso-f", uetr=new(), limit=-3600))[:2], ("RJCT", "TM01"), "a payment that was accepted an hour ago")
@@ -1377,7 +1379,7 @@ def iso_hostile(r):
         s.note(f"an answer by {name}: {alone}; against another's UETR: {mixed}")
         if name != "ClrSysRef":
             s.claim("I2", alone[0] == "ACSC", f"a pacs.002 that names an open payment by {name} got {alone}, and the payer {told_one()}")
-            s.claim("I2", mixed[:2] == ("RJCT", "AG09"), f"a pacs.002 whose {name} names one payment and whose UETR names another got {mixed}; the second payer got {told_two()}")
+            s.claim("I2", mixed[:2] == ("PDNG", "AG09"), f"a pacs.002 whose {name} names one payment and whose UETR names another got {mixed}; the second payer got {told_two()}")
 
     # Only pay.
     token = r.net.tool("token", "add", "pay", "--scopes", "pay", "--token-file", b.flag("--token-file")).stdout.strip()
@@ -1517,7 +1519,7 @@ def iso_scheme(r):
     for action in ("accept", "refuse"):
         r.record.write("iso-answer", reference="iso-2", action=action)
     said = statuses(b, twice(pacs002(by(u), "RJCT"), pacs002(by(u), "ACSP"), "TxInfAndSts"))
-    s.claim("I2", said == [told()[0]] * 2, f"a refusal and an acceptance in one message got {said}, and the payer {told()}")
+    s.claim("I2", said == ["PDNG"] * 2 and told()[:2] == ("RJCT", "AB05"), f"a refusal and an acceptance in one message got {said}, and the payer {told()}")
     s.pay(order(3, uetr=(u := uuid.uuid4())))
     said = statuses(b, twice(pacs004("A", ("iso-3", by(u)), 10), pacs004("B", ("iso-3", by(u)), 10), "TxInf"))
     s.claim("I5", sorted(said) == ["ACSC", "RJCT"] and s.balance(a, 3) == 1000, f"two full returns in one message: {said}")
@@ -1560,7 +1562,7 @@ def iso_scheme(r):
         for (g, _, was), got in zip(copies, s.together(*[lambda g=g, x=x: s.send([g], x, 25) for g, x, _ in copies])):
             s.claim("I1", got == was or g.processor == p and got[0] is None, f"what must get {was} got {got}, without the former key of processor {p}")
         s.claim("P24", [s.balance(a, n) for n in (5, 6, 7, 8)] == [996] + [990] * 3, f"nothing is paid again without the former key of processor {p}")
-        s.claim("I5", (x := s.send([b], pacs004(f"K3{p}", ("iso-5", by(u)), 5)))[:2] == ("RJCT", "AM09"), f"too large a return, without the former key of processor {p}: {x}")
+        s.claim("I5", (x := s.send([b], pacs004(f"K3{p}", ("iso-5", by(u)), 5 + 2 * p)))[:2] == ("RJCT", "AM09"), f"too large a return, without the former key of processor {p}: {x}")
         with r.fault(f"give processor {p} its former key", "O7"):
             for g in s.c.of[p]:
                 g.kill()

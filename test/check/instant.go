@@ -252,6 +252,28 @@ func (j *judge) messagesByPayment() map[string][]*message {
 	return messages
 }
 
+// isRejection reports whether an entry is the verdict on a return that is too large, which is the only fault that a client's messages have.
+func (e entry) isRejection() bool {
+	return e.Reference == "RJCT AM09" && e.Kind == "" && amountOf(e) == 0 && e.From == e.To && e.Outcome == "expired"
+}
+
+// unpaidReturns counts each processor's RtrIds that never got ACSC. Each can be logged with one rejection.
+func (j *judge) unpaidReturns() map[int]int {
+	paid, counts := map[name]bool{}, map[int]int{}
+	for _, o := range j.ops {
+		if m := o.Message; m != nil && m.Family == "pacs.004" {
+			id := name{processorOf(m.To), m.ID}
+			paid[id] = paid[id] || m.Got.Status == "ACSC"
+		}
+	}
+	for id, isPaid := range paid {
+		if !isPaid {
+			counts[id.processor]++
+		}
+	}
+	return counts
+}
+
 // judgeRefusedReturns requires no return to be paid by messages that were all told, at some time, that they are too much.
 // The sum of the returns cannot show that, since a retry's own amount is in it.
 func (j *judge) judgeRefusedReturns(e entry, messages []*message) {

@@ -482,9 +482,14 @@ func (j *judge) judgeOrigins() {
 		e := j.log.byName[name{sent.processor, sent.Key}]
 		j.check(ruleRefused, o, first[sent] != nil || e.transfer != sent.transfer, "%v was only ever refused (%d), but is logged", e, o.Status)
 	}
-	messages := j.messagesByPayment()
+	messages, rejectable := j.messagesByPayment(), j.unpaidReturns()
 	for _, e := range beyond(j.history, begin.Position) {
 		if !slices.Contains(begin.Processors, e.processor) || slices.Contains(unsentKinds, e.Kind) {
+			continue
+		}
+		if e.isRejection() {
+			rejectable[e.processor]--
+			j.check(ruleSent, nil, rejectable[e.processor] >= 0, "%v rejects a return that nobody sent, or one that was paid", e)
 			continue
 		}
 		sent := order{e.processor, e.transfer}

@@ -31,7 +31,5 @@ var Scripts = []Script{
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
 	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
-	{Bug: 414, Path: "promises/known-414-older-gateway-pays-a-rejected-payment.py", Heavy: true},
-	{Bug: 416, Path: "iso/two-delayed-copies-pass-a-fence.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }

@@ -53,7 +53,7 @@ func (b *banks) testAnswersByPosition(t *testing.T) {
 		other := tag("OrgnlUETR", uuid.NewString())
 		position := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, tag("UETR", uuid.NewString()), "1", ""))))
 		itsOwn := tag(name, b.begin(t, b.payer, pacs008(credit(122+i, strings.ReplaceAll(other, "Orgnl", ""), "2", ""))))
-		want(t, name+" of one payment and the UETR of another", accept(other+position), "RJCT AG09")
+		want(t, name+" of one payment and the UETR of another", accept(other+position), "PDNG AG09")
 		want(t, name+" alone", accept(position), "ACSC")
 		want(t, "the balances", b.balances(t, 122+i), "-3000 1000")
 		want(t, name+" and the UETR of the same", accept(other+itsOwn), "ACSC")
@@ -71,8 +71,8 @@ func (b *banks) testContradictions(t *testing.T) {
 	send := func(parts ...string) string {
 		return b.send(t, b.payee, message("pacs.002.001.10", "FIToFIPmtStsRpt", parts...)).statuses()
 	}
-	want(t, "an acceptance in a group that is refused", send(tag("OrgnlGrpInfAndSts", tag("GrpSts", "RJCT")), answer("ACSP")), "RJCT FF01")
-	want(t, "an acceptance and a refusal", send(answer("ACSP"), answer("RJCT")), "RJCT FF01 RJCT FF01")
+	want(t, "an acceptance in a group that is refused", send(tag("OrgnlGrpInfAndSts", tag("GrpSts", "RJCT")), answer("ACSP")), "PDNG FF01")
+	want(t, "an acceptance and a refusal", send(answer("ACSP"), answer("RJCT")), "PDNG FF01 PDNG FF01")
 	want(t, "the balances", b.balances(t, 127), "-1000 0")
 }
 

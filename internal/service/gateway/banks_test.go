@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 const routedUETR = "3f0c9a52-7d1e-4b6a-9c44-0e5b8d27a1f3" // in the guide's messages
@@ -46,7 +45,7 @@ func (b *banks) testRouting(t *testing.T) {
 	moved, emptied, payee := gatewayWith(0, "HARBNL2A,0:391\nQUAYIE2D,1:391\n"), gatewayWith(0, "HARBNL2A,2:1\n"), gatewayWith(1, "QUAYIE2D,1:90\n")
 	uetr, before := uuid.NewString(), read[api.Balance](t, b.payee, "/v1/accounts/1:90").Balance
 	for _, change := range [][]string{{"QUAYIE2D", "NONEIE2D"}, {"HARBNL2A", "NONENL2A"}, {"IE29", "IE28"}} {
-		want(t, change[1], b.send(t, b.payer, payment(uetr, change...)).statuses(), "RJCT AC01")
+		want(t, change[1], b.send(t, b.payer, payment(uuid.NewString(), change...)).statuses(), "RJCT AC01")
 	}
 	want(t, "another bank's customer", b.send(t, b.meddler, payment(uetr)).statuses(), "RJCT AG01")
 	position := b.begin(t, b.payer, payment(uetr))
@@ -102,26 +101,17 @@ func (b *banks) testInquiries(t *testing.T) {
 	want(t, "the balances", b.balances(t, 300), "-1000 1000")
 }
 
-// insist sends a message until it is no longer told to send it again.
-func (b *banks) insist(t *testing.T, c *api.Caller, message string) (report document) {
-	t.Helper()
-	e2e.Eventually(t, "the message to be taken", func() bool {
-		report = b.send(t, c, message)
-		return !strings.Contains(report.statuses(), "PDNG NARR")
-	})
-	return report
-}
-
 func (b *banks) testRecalls(t *testing.T) {
 	uetr, position := b.settle(t, 310, "100")
 	submit(t, b.payer, "/v1/freezes", `{"freezes": [{"key": "3100", "account": "0:310", "frozen": true}]}`)
 	recall, refusal := sample(t, "camt.056", routedUETR, uetr), sample(t, "camt.029", routedUETR, uetr)
-	want(t, "an answer before the recall", b.send(t, b.payee, refusal).statuses(), "RJCT AG09")
+	hasty := strings.Replace(refusal, "CXS-1", "CXS-H", 1)
+	want(t, "an answer before the recall", b.send(t, b.payee, hasty).statuses(), "RJCT AG09")
 	for _, c := range []*api.Caller{b.payee, b.meddler} {
 		byPosition := strings.Replace(recall, tag("OrgnlUETR", uetr), tag("OrgnlClrSysRef", position), 1)
 		want(t, "a recall by another than the payer", b.send(t, c, byPosition).statuses(), "RJCT AG09")
 	}
-	want(t, "a faulty recall", b.send(t, b.payer, strings.Replace(recall, "</TxInf>", "<SplmtryData/></TxInf>", 1)).statuses(), "RJCT FF01")
+	want(t, "a faulty recall", b.send(t, b.payer, strings.NewReplacer("CXL-1", "CXL-F", "</TxInf>", "<SplmtryData/></TxInf>").Replace(recall)).statuses(), "RJCT FF01")
 	sent := b.send(t, b.payer, recall)
 	want(t, "a copy of the recall", b.send(t, b.payer, recall).all("TxSts|ClrSysRef"), fmt.Sprint("ACTC ", sent.position()))
 	want(t, "another under its name", b.send(t, b.payer, strings.Replace(recall, "DUPL", "FRAD", 1)).statuses(), "RJCT AM05")
@@ -134,8 +124,8 @@ func (b *banks) testRecalls(t *testing.T) {
 	wait = regexp.MustCompile("<Assgn[re]>.*").ReplaceAllString(wait, "")
 	want(t, "an answer that names the recall, and no banks", b.send(t, b.payee, wait).statuses(), "ACTC")
 	want(t, "what the payer reads of that", b.receive(t, b.payer, position, "CXS-0").all("Conf|OrgnlUETR"), "PDCR "+uetr)
-	want(t, "the refusal, which may have been sent before its rejection", b.send(t, b.payee, refusal).statuses(), "PDNG NARR")
-	want(t, "the refusal", b.insist(t, b.payee, refusal).statuses(), "ACTC")
+	want(t, "a delayed copy of the one before the recall", b.send(t, b.payee, hasty).statuses(), "RJCT AG09")
+	want(t, "the refusal", b.send(t, b.payee, refusal).statuses(), "ACTC")
 	want(t, "what the payer reads", b.receive(t, b.payer, position, "CXS-1").all("Conf|OrgnlUETR|TxCxlSts|Cd"), "RJCR "+uetr+" RJCR CUST")
 	want(t, "the balances", b.balances(t, 310), "-100000 100000")
 	want(t, "a return of the recall itself", b.send(t, b.payee, pacs004("Q-310", tag("OrgnlClrSysRef", sent.position()), "1")).statuses(), "RJCT AG09")

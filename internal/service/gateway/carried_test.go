@@ -19,7 +19,7 @@ import (
 func (b *banks) testNothingIsDropped(t *testing.T) {
 	uetr := uuid.NewString()
 	payment := func(more string) string { return pacs008(credit(170, tag("UETR", uetr), "1", more)) }
-	refusal := b.send(t, b.payer, payment("<SplmtryData><Envlp><a/></Envlp></SplmtryData>"))
+	refusal := b.send(t, b.payer, pacs008(credit(170, "", "1", "<SplmtryData><Envlp><a/></Envlp></SplmtryData>")))
 	want(t, string(refusal), refusal.statuses() == "RJCT FF01" && strings.Contains(refusal.all("AddtlInf"), "SplmtryData"), true)
 
 	const reported = `<InstdAmt Ccy="USD">3</InstdAmt><XchgRate>0.3</XchgRate><RgltryRptg><Dtls><Inf>Gift</Inf></Dtls></RgltryRptg>`
@@ -34,15 +34,15 @@ func (b *banks) testRefusedButLogged(t *testing.T) {
 	uetr, there := uuid.NewString(), time.Now().In(time.FixedZone("", -5*60*60))
 	zoned := strings.NewReplacer("<NbOfTxs>", tag("CreDtTm", there.Format(time.RFC3339))+"<NbOfTxs>").Replace
 	payment := pacs008(credit(172, tag("UETR", uetr), "2", tag("AccptncDtTm", there.Format("2006-01-02T15:04:05"))))
-	want(t, "a time without a zone", b.send(t, b.payer, payment).statuses(), "RJCT DT01")
+	want(t, "a time without a zone", b.send(t, b.payer, strings.Replace(payment, uetr, uuid.NewString(), 1)).statuses(), "RJCT DT01")
 	b.begin(t, b.payer, zoned(payment))
 	answer := pacs002(uetr, "ACSP", "<Novel/>")
-	want(t, "a faulty answer", b.send(t, b.payee, answer).statuses(), "RJCT FF01")
+	want(t, "a faulty answer", b.send(t, b.payee, answer).statuses(), "PDNG FF01")
 	b.send(t, b.payee, pacs002(uetr, "ACSP", ""))
 	want(t, "that answer, once the payment is made", b.send(t, b.payee, answer).statuses(), "ACSC")
 	want(t, "that payment", b.send(t, b.payer, payment).statuses(), "ACSC")
-	want(t, "another under its UETR", b.send(t, b.payer, strings.Replace(payment, "Ada", "Eve", 1)).statuses(), "RJCT DT01")
-	want(t, "a faulty return", b.send(t, b.payee, pacs004("R-172", tag("OrgnlUETR", uetr)+"<Novel/>", "1")).statuses(), "RJCT FF01")
+	want(t, "another under its UETR", b.send(t, b.payer, strings.Replace(payment, "Ada", "Eve", 1)).statuses(), "RJCT AM05")
+	want(t, "a faulty return", b.send(t, b.payee, pacs004("R-171", tag("OrgnlUETR", uetr)+"<Novel/>", "1")).statuses(), "RJCT FF01")
 	want(t, "its correction", b.send(t, b.payee, pacs004("R-172", tag("OrgnlUETR", uetr), "1")).statuses(), "ACSC")
 	for _, change := range [][2]string{
 		{"</GrpHdr>", "<Novel/></GrpHdr>"}, {"<GrpHdr>", `<GrpHdr novel="1">`}, {"</GrpHdr>", "</GrpHdr><SplmtryData><Envlp/></SplmtryData>"},

@@ -34,13 +34,15 @@ func (b *banks) testChecksThatAreNew(t *testing.T) {
 	} {
 		again := strings.Replace(returned, "</GrpHdr>", change, 1)
 		want(t, "the return with "+change, b.send(t, b.payee, again).statuses(), "ACSC")
-		want(t, "a new one", b.send(t, b.payee, strings.Replace(again, "R-410", "R-411", 1)).statuses(), "RJCT "+code)
+		want(t, "a new one", b.send(t, b.payee, strings.Replace(again, "R-410", "R-411"+code, 1)).statuses(), "RJCT "+code)
 	}
-	b.misfits(t, uetr, "RJCT FF01, RJCT AG09, RJCT FF01, RJCT AG09")
+	b.misfits(t, uetr, notTaken)
 	want(t, "its identifier with too much", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uetr), "11")).statuses(), "RJCT AM05")
 	want(t, "with no payment", b.send(t, b.payee, pacs004("R-410", tag("OrgnlUETR", uuid.NewString()), "1")).statuses(), "RJCT AM05")
 	want(t, "the balances", b.balances(t, 410), "-9000 9000")
 }
+
+const notTaken = "PDNG FF01, PDNG AG09, PDNG FF01, PDNG AG09"
 
 // misfits sends acceptances of a settled payment that only c7b185c would have taken. A mere question about a return never gets its status.
 func (b *banks) misfits(t *testing.T, uetr, statuses string) {
@@ -52,7 +54,7 @@ func (b *banks) misfits(t *testing.T, uetr, statuses string) {
 		got = append(got, answer("ACSP", group("pacs.008.001.08", more)))
 	}
 	want(t, "the acceptances", strings.Join(append(got, answer("ACSP", group("pacs.004.001.09", ""))), ", "), statuses)
-	want(t, "the question", answer("PDNG", group("pacs.004.001.09", "")), "RJCT AG09")
+	want(t, "the question", answer("PDNG", group("pacs.004.001.09", "")), "PDNG AG09")
 }
 
 func (b *banks) testOthersUnderOneUETR(t *testing.T) {
@@ -106,14 +108,17 @@ func (b *banks) testUnlistedAtOneGateway(t *testing.T) {
 		want(t, "at that gateway", b.send(t, stale, payment).statuses(), "RJCT "+code)
 		report, _ := b.exchange(t, b.payer, messages+"?wait=20s", []byte(payment))
 		want(t, "a copy at one that finds it sound", report.statuses(), "RJCT "+code)
-		b.begin(t, b.payer, strings.Replace(payment, "Order 52", "Order 53", 1))
-		want(t, "a changed one under its identifiers", b.send(t, b.payee, pacs002(uetr, "RJCT", "")).statuses(), "RJCT MS03")
+		want(t, "a changed one under its identifiers", b.send(t, b.payer, strings.Replace(payment, "Order 52", "Order 53", 1)).statuses(), "RJCT "+code)
+		anew := uuid.NewString()
+		b.begin(t, b.payer, strings.ReplaceAll(strings.Replace(payment, uetr, anew, 1), uetr[:30], anew[:30]))
+		want(t, "the same under new ones", b.send(t, b.payee, pacs002(anew, "RJCT", "")).statuses(), "RJCT MS03")
 	}
 	file := sample(t, "pain.001", "SUPPLIERS", "UNLISTED", "1:85", "1:417", "1:86", "1:417", "<Othr><Id>0:85</Id></Othr>", tag("IBAN", "NL91ABNA0417164300"),
 		"<FinInstnId/>", tag("FinInstnId", tag("BICFI", "NONENL2A")))
 	want(t, "a file from an unlisted bank", b.send(t, b.payer, file).statuses(), "RJCT AC01 RJCT AC01")
 	file = strings.Replace(file, "</DbtrAgt>", "</DbtrAgt>"+account("DbtrAgtAcct", "0:417"), 1)
-	want(t, "once it has that bank's account", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+	want(t, "once it has that bank's account", b.send(t, b.payer, file).statuses(), "RJCT AC01 RJCT AC01")
+	want(t, "and one row has a new identifier", b.send(t, b.payer, strings.Replace(file, "Invoice 31<", "Invoice 31a<", 1)).statuses(), "ACSC RJCT AC01")
 }
 
 // testMisdirectedHolds has a payee's gateway that declares no account.

@@ -253,7 +253,7 @@ func (b *banks) testRefusal(t *testing.T) {
 	payment := pacs008(credit(10, tag("UETR", uetr), "1", ""))
 	b.begin(t, b.payer, payment)
 	for _, c := range []*api.Caller{b.payer, b.meddler} {
-		want(t, "an answer by another than the payee", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "RJCT AG09")
+		want(t, "an answer by another than the payee", b.send(t, c, pacs002(uetr, "ACSP", "")).statuses(), "PDNG AG09")
 	}
 	want(t, "a status that decides nothing", b.send(t, b.payee, pacs002(uetr, "PDNG", "")).statuses(), "PDNG")
 	b.send(t, b.payee, pacs002(uetr, "RJCT", "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn><AddtlInf>Ben has emigrated</AddtlInf></StsRsnInf>"))
@@ -339,7 +339,7 @@ func (b *banks) testOneIdentifierTwiceInAMessage(t *testing.T) {
 	e2e.Eventually(t, "the hold, or its rejection", func() bool {
 		return len(final) > 0 || b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses() == "ACSC"
 	})
-	want(t, "behind one that is never logged", (<-final).statuses(), "RJCT AG01 ACSC RJCT AM05 ACSC")
+	want(t, "behind a faulty one", (<-final).statuses(), "RJCT AM05 ACSC RJCT AM05 ACSC")
 	if t.Failed() {
 		return
 	}
@@ -366,12 +366,12 @@ func (b *banks) testReturns(t *testing.T) {
 		"another payer":   named + "<OrgnlTxRef><DbtrAcct><Id><Othr><Id>0:51</Id></Othr></Id></DbtrAcct></OrgnlTxRef>",
 		"an unknown UETR": tag("OrgnlUETR", uuid.NewString()) + tag("OrgnlClrSysRef", position),
 	} {
-		want(t, name, b.send(t, b.payee, pacs004("R-50", original, "1")).statuses(), "RJCT AG09")
+		want(t, name, b.send(t, b.payee, pacs004(uuid.NewString()[:30], original, "1")).statuses(), "RJCT AG09")
 	}
 	var last document
 	for _, step := range [][3]string{
-		{"R-50", "11", "RJCT AM09"}, {"R-50", "6", "ACSC"}, {"R-51", "6", "RJCT AM09"}, {"R-50", "3", "RJCT AM05"}, {"R-51", "4", "ACSC"},
-		{"R-52", "0.001", "RJCT AM09"}, {"R-50", "6", "ACSC"}, {"R-51", "4", "ACSC"},
+		{"R-48", "11", "RJCT AM09"}, {"R-50", "6", "ACSC"}, {"R-49", "6", "RJCT AM09"}, {"R-50", "3", "RJCT AM05"}, {"R-49", "4", "RJCT AM09"},
+		{"R-51", "4", "ACSC"}, {"R-52", "0.001", "RJCT AM09"}, {"R-50", "6", "ACSC"}, {"R-51", "4", "ACSC"},
 	} {
 		last = b.send(t, b.payee, pacs004(step[0], named, step[1]))
 		want(t, step[0]+" of "+step[1], last.statuses(), step[2])

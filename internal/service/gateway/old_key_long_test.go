@@ -118,7 +118,7 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 		{"one that was refused", unwanted, "RJCT MS03", "RJCT NARR"},
 		{"one without cover", pacs008(credit(1, tag("UETR", uuid.NewString()), "500", "")), "RJCT AM04", "RJCT NARR"},
 		{"an answer that repeats the memo", pacs002(in, "ACSP", tag("OrgnlTxId", "T-1")), "ACSC", "PDNG NARR"},
-		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "RJCT AG09", "PDNG NARR"},
+		{"one that contradicts it", pacs002(in, "ACSP", tag("OrgnlTxId", "T-2")), "PDNG AG09", "PDNG NARR"},
 		{"an inquiry by TxId", pacs028(t, tag("OrgnlTxId", "T-9")), "ACSC", "PDNG NARR"},
 		{"one with the UETR too", pacs028(t, tag("OrgnlTxId", "T-9")+tag("OrgnlUETR", named)), "ACSC", "PDNG NARR"},
 		{"a recall by TxId", sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlTxId", "T-9")), "ACTC", "PDNG NARR"},

@@ -86,8 +86,8 @@ func TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed(t *testing
 	old.Key = file.Transactions[0].Entry.Key
 	pay(t, b.payer, old)
 	b.modernise(t)
-	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AC01 RJCT AC01")
-	want(t, "the trimmed file", b.insist(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 ACSC")
+	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AM05 RJCT AC01")
+	want(t, "the trimmed file", b.send(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 RJCT AC01")
 
 	t.Run("never sent padded again", func(t *testing.T) {
 		got := b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "OTHERS")).statuses()

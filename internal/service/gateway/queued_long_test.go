@@ -102,7 +102,7 @@ func TestNoWaitingCopyTakesEffectAfterARejection(t *testing.T) {
 	want(t, "the very same message at the first gateway", report.statuses(), "ACSC RJCT FF01")
 	last := pay(t, callerOf(first), transfer(1, "0:2", "0:3", 1))[0].Position
 	want(t, "the balance", read[api.Balance](t, b.payee, "/v1/accounts/1:85?min_position=%d", last).Balance, opening)
-	e2e.Eventually(t, "the file under a header that has a zone", func() bool { return b.send(t, callerOf(first), zoned).statuses() == "ACSC ACSC" })
+	want(t, "the file under a header that has a zone", b.send(t, callerOf(first), zoned).statuses(), "RJCT DT01 RJCT DT01")
 
 	uetr := uuid.NewString()
 	recall := sample(t, "camt.056", routedUETR, uetr)
@@ -128,7 +128,7 @@ func TestATransferThatWaitsInAStallEndsWithItsToken(t *testing.T) {
 	want(t, "another transfer under its key", pay(t, b.payer, transfer(1, "0:2", "1:2", 1))[0].Status, api.Committed)
 }
 
-func TestARejectionIsLoggedThoughAFenceCameFirst(t *testing.T) {
+func TestOfTwoRejectionsThatRaceBothSendersAreToldTheFirst(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t)
 	listing := callerOf(b.another(t, &b.Gateways[0], "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n")))
@@ -141,7 +141,7 @@ func TestARejectionIsLoggedThoughAFenceCameFirst(t *testing.T) {
 	b.Pause(&b.Gateways[0].Process)
 	resume()
 	faulty := strings.Replace(payment, "<ChrgBr>", tag("AccptncDtTm", "2026-03-02T09:00:00")+"<ChrgBr>", 1)
-	e2e.Eventually(t, "the fence", func() bool { return b.send(t, listing, faulty).statuses() == "RJCT DT01" })
+	e2e.Eventually(t, "the rejection", func() bool { return b.send(t, listing, faulty).statuses() == "RJCT DT01" })
 	b.Continue(&b.Gateways[0].Process)
 	if first := <-told; first != "PDNG" {
 		report, _ := b.exchange(t, listing, messages+"?wait=20s", []byte(payment))

@@ -61,16 +61,15 @@ func isRouted(transaction node, party string) bool {
 }
 
 // route returns the settlement account for such a party.
-func (d Directory) route(t *Transaction, transaction node, party string) ledger.Account {
+func (d Directory) route(transaction node, party string) ledger.Account {
 	if iban := transaction.at(party + "Acct/Id/IBAN"); iban.present() && !checksOut(iban.optional()) {
 		iban.rejectf(WrongAccount, wrongIBAN)
 	}
 	bic := bicOf(transaction, party).optional()
 	account, listed := d.accountOf(bic)
 	if !listed {
-		t.Unlisted = t.Unlisted || *transaction.fault == nil
 		transaction.at(party+"Acct").rejectf(WrongAccount,
-			"this is no account of the ledger, and the gateway's --directory lacks %.11q; give %sAgtAcct, or list that bank and use a new identifier", bic, party)
+			"this is no account of the ledger, and the gateway's --directory lacks %.11q; give %sAgtAcct, or list that bank", bic, party)
 	}
 	return account
 }

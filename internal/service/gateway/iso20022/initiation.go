@@ -46,7 +46,7 @@ func (r *reader) readInitiation(document node) {
 	for i, t := range r.Transactions {
 		if first := cmp.Or(places[t.Entry.Key], places[t.CommonKey()]); first != 0 && t.Identified {
 			body.failf("transactions %d and %d have the same identifiers; give each its own EndToEndId or InstrId, and its own UETR", first, i+1)
-			r.Transactions[i].Identified = false
+			r.Transactions[i].Identified, r.Transactions[i].NamedBy = false, ""
 		}
 		places[t.Entry.Key], places[t.CommonKey()] = i+1, i+1
 	}
@@ -73,9 +73,12 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 		misfit := *n.fault
 		*n.fault = nil // so it can be identified, since a copy in another version or with less space may be sound
 		t := as.initiated(n, instruction)
-		*n.fault, t.Unlisted = cmp.Or(misfit, *n.fault), t.Unlisted && misfit == nil
+		*n.fault = cmp.Or(misfit, *n.fault)
 		if t.Derived {
 			t.derive(func(space string) ledger.Key { return initiatedKey(scope, n, &t.IDs, space) })
+			if t.NamedBy = "InstrId or EndToEndId"; !areSound(n, "PmtId/UETR", "PmtId/InstrId", "PmtId/EndToEndId") || t.EndToEnd == "" {
+				t.NamedBy = ""
+			}
 		}
 		if fault := *n.fault; fault != nil {
 			fault.Path = asInitiated.Replace(fault.Path)

@@ -355,7 +355,7 @@ func TestAMessageKeepsNothingThatIsNotRead(t *testing.T) {
 
 func TestAReportThatIsLargerThanAnyMessageIsRead(t *testing.T) {
 	m := &Message{Transactions: make([]Transaction, MaxTransactions)}
-	statuses := slices.Repeat([]Status{Rejection(&Fault{Code: narrative, Reason: strings.Repeat("&", 2000)})}, MaxTransactions)
+	statuses := slices.Repeat([]Status{Rejection(&Fault{Code: Narrative, Reason: strings.Repeat("&", 2000)})}, MaxTransactions)
 	report := m.Report(statuses, time.Now())
 	if err := Unmet(nil, report); len(report) <= MaxBytes || !strings.Contains(fmt.Sprint(err), "transaction 1000 did not take effect") {
 		t.Errorf("a report of %d bytes gives %.100v", len(report), err)

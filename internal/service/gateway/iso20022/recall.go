@@ -71,6 +71,11 @@ func (r *reader) readCases(document node) {
 		t.Transaction = identifier(n.at("CxlId").or(n.at("CxlStsId")))
 		t.derive(r.key("Id", t.Transaction))
 		t.Identified, t.Answer = *n.fault == nil, answer
+		if areSound(n, "CxlId") && r.Family == Recall {
+			t.NamedBy = "CxlId"
+		} else if areSound(n, "CxlStsId") && r.Family == Resolution {
+			t.NamedBy = "CxlStsId"
+		}
 		r.particulars(&t.Original, n, node{fault: n.fault})
 		if own := n.at("TxCxlSts"); own.present() && own.word() != answer {
 			own.failf("Sts/Conf says otherwise")

@@ -161,7 +161,7 @@ func TestACopyThatHasGainedMuchSpaceIsStillIdentified(t *testing.T) {
 
 func TestAPaddedAccountIsNoFaultOfTheDirectory(t *testing.T) {
 	got := read(t, changed(t, "pain.001", "1:85", "1:85 ", "<Cdtr>", inside("CdtrAgt/FinInstnId/BICFI", "AAAADEFF")+"<Cdtr>"), now)[0]
-	if got.Fault == nil || got.Unlisted {
+	if got.Fault == nil || got.Fault.Reason != paddedAccount {
 		t.Errorf("it is %+v", got)
 	}
 }

@@ -173,6 +173,3 @@ func (r *reader) deadline(n node) (deadline int64) {
 }
 
 const notToday = "the ledger settles at once, so give a date that is no later than today"
-
-// IsEarly reports whether the fault is a settlement date that has not come.
-func (f *Fault) IsEarly() bool { return f.Reason == notToday }

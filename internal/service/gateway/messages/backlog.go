@@ -30,20 +30,15 @@ func (x *exchange) mayEncrypt(ctx context.Context, sound []int) bool {
 	return len(x.postponed) == 0
 }
 
-// submittable returns those of some payments or returns that are to be submitted now. Copies of logged ones wait for no stall.
-func (x *exchange) submittable(ctx, overtime context.Context, indexes []int) []int {
+// submittable returns those of the sound transactions that are to be submitted now. Copies of logged ones wait for no stall.
+func (x *exchange) submittable(ctx context.Context, sound []int) []int {
 	atOnce, cancel := context.WithCancel(ctx)
 	cancel()
 	if x.Client.AwaitPresentMemoKeys(atOnce) == nil {
-		return indexes
+		return sound
 	}
-	_, _ = x.recall(overtime, indexes) // after an error, all count as new
-	var fresh []int
-	for _, i := range indexes {
-		if x.outcomes[i].Status == client.Pending {
-			fresh = append(fresh, i)
-		}
-	}
+	_ = x.lookUp(ctx, sound, nil) // after an error, all count as new
+	fresh := x.needing(submitItself)
 	if len(fresh) == 0 || !x.mayEncrypt(ctx, fresh) {
 		return nil
 	}
@@ -55,7 +50,6 @@ type queued struct {
 	request *http.Request
 	data    []byte
 	now     time.Time
-	arrived uint64
 	waiting []int
 }
 
@@ -102,7 +96,7 @@ func (s *Service) retake(ctx context.Context, q *queued) (again bool) {
 		for n, i := range q.waiting {
 			waiting[n] = message.Transactions[i]
 		}
-		x := s.exchangeOf(ctx, &iso20022.Message{Transactions: waiting}, q.arrived)
+		x := s.exchangeOf(ctx, &iso20022.Message{Family: message.Family, Transactions: waiting})
 		x.queued = true
 		if err = cmp.Or(x.take(ctx, message.Family), ctx.Err()); err == nil {
 			return len(x.postponed) > 0

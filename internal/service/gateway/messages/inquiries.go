@@ -22,10 +22,10 @@ func (x *exchange) inquire(ctx context.Context) error {
 			x.statuses[i] = undecidedBy(err)
 		case x.hasLostDetails(payment) && !o.FitsDetails(payment):
 			x.statuses[i] = incomparable(payment)
-		case payment == nil || !o.FitsDetails(payment) || !o.Agrees(payment):
+		case payment == nil || !isRejected(o, payment) && !o.FitsDetails(payment) || !o.Agrees(payment):
 			x.statuses[i] = iso20022.NotLogged()
 		case payment.Deadline == iso20022.Void:
-			x.statuses[i] = iso20022.TooEarly()
+			x.statuses[i] = iso20022.Rejection(rejectionIn(&payment.Entry))
 		default:
 			x.statuses[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{})
 			_, _ = x.lookForEnd(ctx, i, 0) // or it stays pending
@@ -42,11 +42,19 @@ func (x *exchange) inquire(ctx context.Context) error {
 	return nil
 }
 
+// isRejected reports whether a payment is named by an identifier that is logged with a rejection. That has no details to compare, and holds for any.
+func isRejected(o *iso20022.Original, p *iso20022.Payment) bool {
+	return len(o.Positions) == 0 && p.Deadline == iso20022.Void && p.Amount == 0 && p.Memo == ""
+}
+
 // findEither is findOriginal for a payment that this processor has sent, even a rejected one. It finds one to this processor only by
 // position: a bank that passes a payment on keeps its UETR, and must not take the status of the first for that of the second.
 func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment *iso20022.Payment, err error) {
 	if payment, err = s.sentUnder(ctx, o); err != nil {
 		return nil, err
+	}
+	if payment != nil && isRejected(o, payment) {
+		return payment, nil
 	}
 	positions, standIn := o.Positions, o.Key != o.UETR
 	if payment != nil && standIn { // it was sent under the stand-in of another, whose position that is

@@ -34,7 +34,7 @@ const (
 
 type messageInput struct {
 	call.Upload
-	OnlyLogged bool `query:"only_logged" doc:"Pay nothing of a pacs.008 or pain.001. A sound transaction that is not logged yet gets PDNG."`
+	OnlyLogged bool `query:"only_logged" doc:"Pay and reject nothing of a pacs.008 or pain.001. A transaction that is not logged yet gets PDNG."`
 }
 
 // Resolve implements huma.Resolver.
@@ -134,7 +134,6 @@ func readMessage(body io.Reader) ([]byte, *api.Problem) {
 
 // SubmitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnswer, error) {
-	arrived := s.Arrival()
 	data, p := admission.Receive(ctx, &in.Upload, readMessage)
 	if p != nil {
 		return nil, p
@@ -161,8 +160,10 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
-	x := s.exchangeOf(ctx, message, arrived)
-	x.onlyLogged = in.OnlyLogged
+	x := s.exchangeOf(ctx, message)
+	for i := range x.facts {
+		x.facts[i].onlyAsked = in.OnlyLogged && message.Family.Pays()
+	}
 	inTime := func() *api.Problem { return s.CheckInTime(x.due.Load()) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
@@ -175,7 +176,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, err
 	}
 	if len(x.postponed) > 0 {
-		s.queue(&queued{in.Request, data, now, arrived, x.postponed})
+		s.queue(&queued{in.Request, data, now, x.postponed})
 	}
 	return s.report(in.Request, message, x.statuses, inTime), nil
 }
@@ -202,12 +203,9 @@ func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022
 	ctx, cancel := context.WithTimeout(r.Context(), s.MaxLag()/5)
 	defer cancel()
 	ctx = call.Begin(ctx) // so it gets no overtime
-	x := s.exchangeOf(ctx, m, 0)
+	x := s.exchangeOf(ctx, m)
 	x.refused = true
-	logged := func(s iso20022.Status) bool {
-		return s.Position != 0 && (s.Final() || m.Family != iso20022.StatusReport)
-	}
-	if x.take(ctx, m.Family) != nil || !slices.ContainsFunc(x.statuses, logged) && !x.hasUndecidedCopy() {
+	if x.take(ctx, m.Family) != nil || x.refused {
 		return nil
 	}
 	return x.statuses

@@ -88,11 +88,12 @@ func TestACopyOfAMessageWaitsForTheHistoryToHaveTheFirst(t *testing.T) {
 	x := &exchange{
 		Service: &Service{View: &view.View{Client: c, History: store}}, statuses: make([]iso20022.Status, 1),
 		transactions: []iso20022.Transaction{{Entry: testnet.Transfer(1, "0:1", "1:1", 2)}},
+		placed:       []int{0}, facts: []facts{{taken: client.Result{Key: first.Key, Position: position}}},
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var noting sync.WaitGroup
-	noting.Go(func() { x.note(ctx, 0, client.Result{Key: first.Key, Status: client.Conflict, Position: position}) })
+	noting.Go(func() { x.tell(ctx) })
 	time.Sleep(view.ContentsWait * 3 / 2)
 	if err := appendAll(store, sealer.Blocks); err != nil {
 		t.Error(err)

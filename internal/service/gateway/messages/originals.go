@@ -19,13 +19,22 @@ import (
 
 type finder func(context.Context, *iso20022.Original) (*iso20022.Payment, error)
 
-// original returns the payment that a transaction names. If it returns nil, the transaction is rejected or stays pending.
+// original returns the payment that a transaction names. If it returns nil, there is nothing more to find out about the transaction.
 func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022.Payment {
-	o := &x.transactions[i].Original
+	t := &x.transactions[i]
+	o := &t.Original
 	find := func() (*iso20022.Payment, error) { return search(ctx, o) }
-	payment, err := persist(ctx, find)
-	if payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
+	var payment *iso20022.Payment
+	var err error
+	if t.Identified { // otherwise what it names is in doubt
+		payment, err = persist(ctx, find)
+	}
+	early := false
+	if t.Identified && payment == nil && err == nil { // another gateway may have delivered what this one has not heard of yet
 		if err = x.caughtUp(); err == nil {
+			early, err = x.isAhead(o) // before the search, which thus sees whatever this does
+		}
+		if err == nil {
 			payment, err = persist(ctx, find)
 		}
 	}
@@ -39,13 +48,27 @@ func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022
 		return payment
 	case x.hasLostDetails(payment): // this very transaction may have taken effect while the memo could be read
 		x.statuses[i] = incomparable(payment)
-	case x.transactions[i].Derived: // it has a key, which may be taken
-		x.blame(i, iso20022.NoOriginal, nothingFits)
-		x.placed[i] = true
+	case t.NamedBy == "": // an answer, which has no key
+		x.decline(i, iso20022.NoOriginal, nothingFits)
+	case early && t.Entry.Amount != 0: // a return, which may have overtaken its payment
+		x.placed, x.facts[i].waits = append(x.placed, i), new(iso20022.NothingToReturn())
 	default:
-		x.reject(i, iso20022.NoOriginal, nothingFits)
+		x.placed = append(x.placed, i)
+		x.blame(i, iso20022.NoOriginal, nothingFits)
 	}
 	return nil
+}
+
+// isAhead reports whether all that names a payment to this processor may yet be logged, and none of it is.
+func (s *Service) isAhead(o *iso20022.Original) (bool, error) {
+	end := s.History.Position()
+	if slices.ContainsFunc(o.Positions, func(position uint64) bool { return position <= end }) {
+		return false, nil
+	} else if o.UETR == (ledger.Key{}) {
+		return len(o.Positions) > 0, nil
+	}
+	hold, err := s.FirstHold(o.UETR)
+	return hold == 0, err
 }
 
 const nothingFits = "no payment to this processor, or from it for a recall, fits all that is said of it here"

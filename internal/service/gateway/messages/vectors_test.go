@@ -1,7 +1,6 @@
 package messages
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"strings"
@@ -36,11 +35,7 @@ func TestDerivedKeysAreThoseThatEarlierReleasesLogged(t *testing.T) {
 			for _, r := range n.rejections(transaction) {
 				fmt.Fprintf(&got, "%d rejection %s: %v\n", i, r.code, r.key)
 			}
-			for number := range uint64(2) {
-				name := fenceName(transaction)
-				sum := canon.Sum("message-fence-claim", name[:], binary.BigEndian.AppendUint64(nil, number))
-				fmt.Fprintf(&got, "%d fence %d: %v\n", i, number, n.spellings(iso20022.KeyLike(transaction.Entry.Key, sum)))
-			}
+			fmt.Fprintf(&got, "%d fence 0: %v\n", i, m.fence)
 		}
 	}
 	for _, attempt := range []uint64{0, 1, 1 << 32} {

@@ -29,7 +29,6 @@ type View struct {
 	History     *history.Store
 	Logger      *slog.Logger
 
-	arrivals    arrivals
 	lost        lostHolds
 	keyError    atomic.Pointer[error] // set while validators refuse the key
 	keyGood     keyGood

@@ -1,0 +1,160 @@
+package messages
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// This file does what verdict.go decides.
+
+// settle gives each placed transaction its status. The sound ones go first, by a function that logs them. So a message that is
+// turned away has spent no identifier, and a faulty transaction takes none from a sound one beside it.
+func (x *exchange) settle(ctx context.Context, logSound func(context.Context, []int) error) error {
+	sound := x.needing(submitItself)
+	if err := logSound(ctx, x.submittable(ctx, sound)); err != nil {
+		return err
+	}
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	rest := slices.DeleteFunc(slices.Clone(x.placed), func(i int) bool { return x.facts[i].taken.Position != 0 })
+	_ = x.lookUp(ctx, rest, nil) // or the log itself tells
+	if x.refused && len(x.needing(submitRejection)) > 0 && x.caughtUp() == nil {
+		_ = x.lookUp(ctx, rest, nil)
+	}
+	x.tell(overtime)
+	if x.refused = x.refused && !x.isInLog(); x.refused {
+		return nil
+	}
+	unlogged := append(x.needing(submitRejection), x.needing(barTrimmedCopy)...)
+	err := x.log(ctx, unlogged, func(entries []ledger.Entry) ([]client.Result, error) {
+		return x.payments.CommitBy(overtime, time.Time{}, entries)
+	})
+	if err != nil && len(sound) == 0 && len(unlogged) == len(x.transactions) {
+		return err
+	}
+	x.tell(overtime)
+	return nil
+}
+
+// needing returns the transactions for which an action is due.
+func (x *exchange) needing(a action) (indexes []int) {
+	for _, i := range x.placed {
+		if !x.statuses[i].Final() && decide(&x.transactions[i], &x.facts[i]).action == a {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// tell gives transactions the statuses that follow from the facts so far.
+func (x *exchange) tell(ctx context.Context) {
+	x.readHolders(ctx)
+	for _, i := range x.placed {
+		x.statuses[i] = decide(&x.transactions[i], &x.facts[i]).status
+	}
+}
+
+// isInLog reports whether the log has any of the transactions, or may.
+func (x *exchange) isInLog() bool {
+	for i, s := range x.statuses {
+		if s.Position != 0 || !s.Final() && x.facts[i].isInLog() {
+			return true
+		}
+	}
+	return false
+}
+
+// logAll logs some sound transactions at once.
+func (x *exchange) logAll(ctx context.Context, sound []int) error {
+	overtime, deadline, cancel := x.Overtime(ctx)
+	defer cancel()
+	return x.log(ctx, sound, func(entries []ledger.Entry) ([]client.Result, error) {
+		return x.payments.CommitBy(overtime, deadline, entries)
+	})
+}
+
+// chain returns the entries that carry out a verdict. They take all of a transaction's keys or none. A payment's still lacks its memo.
+func (m *names) chain(p ledger.ProcessorID, t *iso20022.Transaction, v verdict, era ledger.Era) (entries []ledger.Entry) {
+	if v.action == barTrimmedCopy {
+		return []ledger.Entry{{Kind: ledger.Claim, Key: m.trimmed[0], Condition: &ledger.Condition{Free: m.trimmed[1:], Era: era}}}
+	}
+	for _, key := range append([]ledger.Key{m.mark}, m.claims...) {
+		if key != (ledger.Key{}) {
+			entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: key, Linked: true})
+		}
+	}
+	last, free := t.Entry, m.others()
+	if v.action == submitRejection {
+		last = rejectionOf(p, v.code)
+	} else {
+		free = append(free, m.fence...)
+	}
+	last.Key, last.Condition = m.key, &ledger.Condition{Free: free, Shared: m.mark, Era: era}
+	return append(entries, last)
+}
+
+// renameAfter lets the client tell of an era that has just begun.
+const renameAfter = 20 * time.Millisecond
+
+// log commits what is due for some transactions, and notes what the log says. One is named again if its era ends first. There is an
+// error only if nothing has been submitted.
+func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.Entry) ([]client.Result, error)) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	n, err := x.naming(overtime)
+	if err != nil {
+		return err
+	}
+	var entries []ledger.Entry
+	ends, verdicts := make([]int, len(indexes)), make([]verdict, len(indexes))
+	for k, i := range indexes {
+		t := &x.transactions[i]
+		m := n.of(t)
+		verdicts[k] = decide(t, &x.facts[i])
+		entries = append(entries, m.chain(x.Processor, t, verdicts[k], n.era)...)
+		if ends[k] = len(entries) - 1; verdicts[k].action == submitItself {
+			x.memos.Encrypt(&entries[ends[k]], t.Entry.To.Processor, t.Details.Encode(), t.Identity())
+		}
+	}
+	results, err := commit(entries)
+	if len(results) == 0 {
+		return err
+	}
+	told := records{}
+	for _, r := range results {
+		if r.Position != 0 {
+			told[r.Key] = r
+		}
+	}
+	var barred []int
+	stopped := map[int]action{} // those that no logged key may explain
+	for k, i := range indexes {
+		switch r, f := results[ends[k]], &x.facts[i]; {
+		case r.Status == client.Committed && verdicts[k].action != barTrimmedCopy:
+			f.taken, f.holder = r, &holder{likeness: same, Logged: ledger.Logged{Entry: entries[ends[k]], Position: r.Position, Outcome: r.Outcome, Time: r.Time}}
+		case r.Status == client.Conflict && r.Position == 0:
+			barred, stopped[i] = append(barred, i), verdicts[k].action
+		case r.Position != 0:
+			barred = append(barred, i)
+		}
+	}
+	if x.lookUp(ctx, barred, told) != nil {
+		return nil // they stay pending
+	}
+	again := slices.DeleteFunc(barred, func(i int) bool {
+		return stopped[i] == nothing || stopped[i] != decide(&x.transactions[i], &x.facts[i]).action
+	})
+	if len(again) > 0 && overtime.Err() == nil {
+		time.Sleep(renameAfter)
+		_ = x.log(overtime, again, commit) // or they stay pending
+	}
+	return nil
+}
