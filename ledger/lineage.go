@@ -29,9 +29,10 @@ func (r *Roster) ForksFrom(other *Roster) bool {
 	return !r.DescendsFrom(other) && !other.DescendsFrom(r)
 }
 
-// Retired reports whether the key with which a validator voted under an earlier roster has left r.
+// Retired reports whether the key with which a validator voted under an earlier roster has left r. A restart order retires
+// them all, since they may have sealed a log that it has given up.
 func (r *Roster) Retired(earlier *Roster, id ValidatorID) bool {
-	return !r.Has(id) || r.Validators[id].VoteKey != earlier.Validators[id].VoteKey
+	return !r.Has(id) || r.Validators[id].VoteKey != earlier.Validators[id].VoteKey || r.Incarnation() != earlier.Incarnation()
 }
 
 // Hostile returns how many of some validators of an earlier fleet may sign anything under it, to one who relies only on r's

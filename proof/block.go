@@ -159,6 +159,8 @@ type Block struct {
 	// From protocol 4 on, Parent is the votes that the header names, and Ancestry leads from the header before to its History.
 	Parent   *Votes
 	Ancestry HistoryPath
+	// Order is empty but in the first block of a restart order. There it has the amendments that come into force, with the order last.
+	Order []*ledger.Amendment
 }
 
 // Code implements canon.Value: the canonical bytes, and then the votes.
@@ -176,9 +178,9 @@ func (b *Block) CodeCanonical(c *canon.Codec) {
 	b.CodeLinks(c)
 }
 
-// CodeLinks codes Parent and Ancestry, after the header.
+// CodeLinks codes Order, Parent and Ancestry, after the header.
 func (b *Block) CodeLinks(c *canon.Codec) {
-	if b.Header.hasHistory() {
+	if b.CodeOrder(c); b.Header.hasHistory() {
 		canon.Optional(c, &b.Parent)
 		b.Ancestry.Code(c)
 	}
@@ -203,8 +205,11 @@ func (b *Block) Closings() Closings {
 	return list
 }
 
-// Claims is Sealed.Claims, and also checks that each ordered slot has its committee's quorum.
+// Claims is Sealed.Claims, and also checks that each ordered slot has its committee's quorum, and that Order is the roster's.
 func (b *Block) Claims(roster *ledger.Roster) ([]keys.Claim, error) {
+	if err := b.checkOrder(roster); err != nil {
+		return nil, err
+	}
 	for i := range b.Slots {
 		if !b.Slots[i].HasBatch() {
 			continue

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -38,7 +39,7 @@ func (s *State) reopen(b *proof.Block, batches []*ledger.Batch) error {
 	if s.open != nil && s.open.Header == b.Header {
 		return nil
 	}
-	if err := s.TakeVotes(b.Parent); err != nil {
+	if err := cmp.Or(s.TakeVotes(b.Parent), s.obeyBlock(b)); err != nil {
 		return err
 	}
 	executed, err := s.Execute(b.Header, b.Closings(), batches)

@@ -97,6 +97,7 @@ func codeInRun(c *canon.Codec, b, before *proof.Block) {
 	b.Sealed.Code(c)
 	canon.Values(c, &b.Slots, proof.MaxSlots)
 	canon.Values(c, &b.Lapses, ledger.MaxLapses)
+	b.CodeOrder(c)
 	sameTips := slices.Equal(b.Tips, before.Tips)
 	if canon.Bool(c, &sameTips); sameTips {
 		b.Tips = before.Tips

@@ -112,6 +112,17 @@ func (w *Witness) stop(p chain.Place, rival *proof.Sealed) {
 		h.Hash(), h.Height, h.Position, time.Unix(0, h.Time).UTC().Truncate(time.Second))})
 }
 
+// Review ends the Writer if the newest roster has a restart order that gives up the last seal.
+func (w *Witness) Review() {
+	if w.seal == nil {
+		return
+	}
+	if order, found := w.seal.Header.GivenUp(w.head.newest); found {
+		w.env.Stop(fmt.Errorf("%w: operators have restarted the log after position %d, at height %d, and this client had come to position %d, "+
+			"at height %d, so what was committed between those is lost", env.ErrContradicted, order.Position, order.Height, w.place.Position, w.place.Height))
+	}
+}
+
 // OnBlock judges the block that the head has moved to. If it holds a nonce of this Writer's, nothing that is held can be above it.
 func (w *Witness) OnBlock(s *proof.Sealed, present bool) {
 	if p, found := w.excluder(&s.Header); found {
