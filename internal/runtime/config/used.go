@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
@@ -18,8 +19,13 @@ type UseMark struct {
 }
 
 // UseMark returns the validator's mark, given the path of its configuration file.
-func (s *Setup) UseMark(configFile string) (m UseMark) {
-	name := fmt.Sprintf("validator-%d-%x.used", s.ID, s.Founding.Network[:8])
+func (s *Setup) UseMark(configFile string) UseMark {
+	return s.OrderMark(configFile, s.Founding.Network)
+}
+
+// OrderMark is UseMark for the votes under a restart order, given the hash of its roster.
+func (s *Setup) OrderMark(configFile string, order canon.Hash) (m UseMark) {
+	name := fmt.Sprintf("validator-%d-%x.used", s.ID, order[:8])
 	for _, neighbour := range []string{s.Key, s.RosterFile, configFile} {
 		if path := filepath.Join(filepath.Dir(neighbour), name); !s.isInDataDir(path) && !slices.Contains(m.paths, path) {
 			m.paths = append(m.paths, path)
@@ -45,7 +51,7 @@ func (m UseMark) Set() (failures error) {
 	if path, _ := m.Find(); path != "" { // a second mark does no harm
 		return nil
 	}
-	const text = "This validator may have voted. While this file exists, tidewater node create refuses to say that it has not.\n"
+	const text = "This validator may have voted. While this file exists, neither tidewater node create nor --restart says that it has not.\n"
 	for _, path := range m.paths {
 		err := durable.WriteFile(path, []byte(text), 0o644)
 		if err == nil {

@@ -66,6 +66,9 @@ func (n *node) findSurvivors(m *wire.Status) {
 	if h := n.feed.latest(); !h.current && m.Head != nil && h.books.Roster.Former(m.Head.Header.Roster) == nil {
 		if sealer := chain.SealerFrom(keys.BLS, h.books.Pending, m.Head, m.Amendments); sealer != nil {
 			n.mesh.Show(sealer)
+			if known := n.shown.Load(); known == nil || sealer.DescendsFrom(known) {
+				n.shown.Store(sealer)
+			}
 		}
 	}
 }

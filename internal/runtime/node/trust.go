@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -19,9 +18,11 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 	if err := n.checkNoFork(); err != nil {
 		return proof.Trust{}, err
 	}
-	given := filepath.Join(n.setup.DataDir, "roster.json")
-	trust, err := anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), given, n.setup.RosterFile)
+	trust, err := anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), n.ownAnchor(), n.setup.RosterFile)
 	if err != nil {
+		return trust, err
+	}
+	if trust, err = n.withOrder(trust, state); err != nil {
 		return trust, err
 	}
 	if head := state.Head(); head != nil {
@@ -46,6 +47,10 @@ func keepDate(fromLog, before proof.Trust) proof.Trust {
 
 // checkLog refuses a log whose last header cannot lead to the trusted roster, or come from it.
 func checkLog(trust proof.Trust, last *proof.Header, next *ledger.Roster) error {
+	if order, found := last.GivenUp(trust.Roster); found {
+		return fmt.Errorf("this validator's log has come to height %d, and its anchors have an order that restarts the log after height %d; "+
+			"keep its folder, and start it on an empty one", last.Height, order.Height)
+	}
 	if err := trust.Admits(last, chain.RosterOf(next, last)); err != nil {
 		return adviseOnLog(err)
 	}

@@ -67,7 +67,8 @@ func (n *node) watchLog(now time.Time, stall *trouble) {
 		return
 	}
 	if n.store.WorthReloading(h.height) {
-		n.log.Warn("starting again, since the log has stalled below what this validator has stored", "height", h.height, "reason", errReload)
+		n.log.Warn("starting again, since the log has stalled below what this validator has stored", "height", h.height, "reason",
+			"blocks that the start could not read can be read now")
 		n.stop(errReload)
 		return
 	}

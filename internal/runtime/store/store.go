@@ -5,6 +5,8 @@
 //	checkpoints/  chunks and manifests, and the latest bookmark and waypoint
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
 //	network       the first bytes of the hash of the genesis under which it was loaded
+//	given-up-N/   all of this, as it was when a restart order gave up its last blocks
+//	order         the first bytes of the restart order that the write-ahead log's votes are under, once there is one
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
@@ -73,6 +75,8 @@ type Store struct {
 	begin        func() error // calls recover, once
 	self         uint64       // the mark of Options.Owner, or zero
 
+	root         folder
+	order        mark
 	network      mark
 	owner        mark
 	labelled     label     // the newest segment of the write-ahead log, as Open found it
@@ -151,7 +155,10 @@ func open(path string, options Options) (*Store, error) {
 	if s.lock, err = root.fs.Lock(root.join("lock")); err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is another validator using it? %w", path, err)
 	}
-	if err := s.read(root); err != nil {
+	if s.root, err = root, root.finishGivingUp(); err == nil {
+		err = s.read(root)
+	}
+	if err != nil {
 		s.release()
 		return nil, fmt.Errorf("opening %s: %w", path, err)
 	}
@@ -165,8 +172,8 @@ func (s *Store) read(root folder) (err error) {
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
-	marks := []*mark{&s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe, &s.archive}
-	for i, name := range []string{"network", "validator", "pruned", "pruned-fleet", "safe", "archive"} {
+	marks := []*mark{&s.order, &s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe, &s.archive}
+	for i, name := range []string{"order", "network", "validator", "pruned", "pruned-fleet", "safe", "archive"} {
 		if err := marks[i].open(root, name); err != nil {
 			return err
 		}

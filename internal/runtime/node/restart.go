@@ -1,0 +1,125 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// A validator knows of a restart order by its anchors, like of any amendment. Only one that its own operator has given the order
+// helps to seal the first block under it. Every other votes once that has happened, as after a lost disk.
+
+// Order is a restart order as an operator gives it.
+type Order struct {
+	// Trust has the order as its roster's last amendment.
+	Trust proof.Trust
+	// Begun is set once the validator may have voted under the order.
+	Begun config.UseMark
+}
+
+// ownAnchor is on the disk of the votes, so it can be written whenever they can.
+func (n *node) ownAnchor() string { return filepath.Join(n.setup.DataDir, "roster.json") }
+
+// withOrder adds the operator's order to a trust, unless the validator holds what that would lose.
+func (n *node) withOrder(trust proof.Trust, state *chain.State) (proof.Trust, error) {
+	given := n.options.Order
+	if given == nil {
+		return trust, nil
+	}
+	const remedy = "propose another order with this validator's --status, so that nothing is lost that it holds"
+	joined, err := trust.Join(given.Trust)
+	if err != nil || !joined.Roster.DescendsFrom(state.Books().Pending) && !state.Books().Pending.DescendsFrom(given.Trust.Roster) {
+		return trust, fmt.Errorf("this validator knows amendments that the restart order does not follow; %s", remedy)
+	}
+	if n.store.Height() == 0 {
+		return joined, nil
+	}
+	last, err := n.store.Block(n.store.Height())
+	if err != nil {
+		return trust, fmt.Errorf("the last block cannot be compared with the restart order: %w", err)
+	}
+	if order, found := last.Header.GivenUp(joined.Roster); found {
+		return trust, fmt.Errorf("this validator has come to position %d, at height %d, and the restart order gives up all after position %d, "+
+			"at height %d; %s, or start it without --restart once the log has gone on", last.Header.Position, last.Header.Height,
+			order.Position, order.Height, remedy)
+	}
+	return joined, nil
+}
+
+// takeOrders readies the state and the write-ahead log for the restart orders that a trust has.
+func (n *node) takeOrders(trust proof.Trust, state *chain.State) error {
+	ordered := state.Awaits(trust.Roster)
+	if ordered != nil {
+		if err := state.Obey(ordered); err != nil {
+			return adviseOnLog(err)
+		}
+	}
+	given := n.options.Order
+	if given != nil {
+		if err := anchors.Renew(n.ownAnchor(), trust); err != nil {
+			return err
+		}
+	}
+	if err := n.store.VoteUnder(trust.Roster); err != nil || given == nil {
+		return err
+	}
+	if ordered != nil && ordered.Hash == given.Trust.Roster.Hash && ordered.Hash == trust.Roster.Incarnation() {
+		return n.begin(given)
+	}
+	if state.Roster().DescendsFrom(given.Trust.Roster) {
+		return given.Begun.Set()
+	}
+	return nil
+}
+
+// begin lets the validator vote under an order, if it cannot have done so on another disk.
+func (n *node) begin(order *Order) error {
+	switch mark, err := order.Begun.Find(); {
+	case err != nil:
+		return fmt.Errorf("finding out whether this validator has voted under the restart order: %w", err)
+	case mark != "" && n.store.Live().Floor == nil:
+		n.log.Warn("this validator may have forgotten a vote under the restart order, so it will vote once others have sealed without it", "mark", mark)
+		return nil
+	case n.store.Live().Floor == nil:
+		if err := errors.Join(n.store.Append(new(wal.Floor)), n.store.Sync()); err != nil {
+			return err
+		}
+		segment, offset := n.store.Synced()
+		if err := n.stamps.Voting(stamp.Reach{Segment: segment, Offset: offset}); err != nil {
+			return err
+		}
+	}
+	n.log.Info("beginning the restart order", "after_height", order.Trust.Roster.Order().Height, "roster", order.Trust.Roster.Hash)
+	return order.Begun.Set()
+}
+
+// obey prepares the start that the core has asked for, and returns errReload. Its blocks are put aside before the order is noted, since
+// a start refuses a log that its anchors contradict.
+func (n *node) obey(order *chain.Restarted) error {
+	if err := checkTrust(n.feed.latest().trust, time.Now()); err != nil { // the seal may be a thief's
+		return err
+	}
+	if order.GivenUp {
+		n.log.Warn("operators have given up blocks that this validator holds, so its log moves to a folder given-up-N in data_dir",
+			"height", n.feed.latest().height, "action", "keep that folder until the scheme has settled the lost payments")
+		if err := n.store.GiveUp(); err != nil {
+			return err
+		}
+	}
+	n.log.Info("starting again", "reason", order)
+	if order.Trust.AsOf.IsZero() { // it has the order already
+		return errReload
+	}
+	if err := anchors.Renew(n.ownAnchor(), order.Trust); err != nil {
+		return err
+	}
+	return errReload
+}
