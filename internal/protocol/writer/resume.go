@@ -126,6 +126,7 @@ func (w *Writer) noteTaken() (learnt bool) {
 }
 
 func (w *Writer) stopAstray() {
+	w.witness.Review() // which comes first if a restart order is the reason
 	w.env.Stop(fmt.Errorf("%w: a later fleet's log does not have header %d, so answers since the client started may be wrong",
 		ErrFalseLog, w.taken.Height))
 }

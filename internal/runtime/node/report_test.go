@@ -15,7 +15,7 @@ func TestThePlanNamesASuccessorThatHasSealedAnothersHeader(t *testing.T) {
 	c := sealer.Commit(testnet.Content{})
 	c.Block.Seal.View = 2*proof.SealViews + 1
 	f.publish(&c, Block{})
-	order, plan := c.Epoch.Plan.Succession, f.latest().plan()
+	order, plan := c.Epoch.Plan.Succession, f.latest().plan(nil)
 	if plan.SealLeader != order[2] || !slices.Equal(plan.SealSuccessors, slices.Concat(order[3:], order[:2])) {
 		t.Errorf("of %v, it names %d and then %v", order, plan.SealLeader, plan.SealSuccessors)
 	}

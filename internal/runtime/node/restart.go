@@ -64,7 +64,7 @@ func (n *node) takeOrders(trust proof.Trust, state *chain.State) error {
 	}
 	given := n.options.Order
 	if given != nil {
-		if err := anchors.Renew(n.ownAnchor(), trust); err != nil {
+		if err := anchors.Write(n.ownAnchor(), trust); err != nil {
 			return err
 		}
 	}
@@ -118,7 +118,7 @@ func (n *node) obey(order *chain.Restarted) error {
 	if order.Trust.AsOf.IsZero() { // it has the order already
 		return errReload
 	}
-	if err := anchors.Renew(n.ownAnchor(), order.Trust); err != nil {
+	if err := anchors.Write(n.ownAnchor(), order.Trust); err != nil {
 		return err
 	}
 	return errReload

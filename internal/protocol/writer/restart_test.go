@@ -1,0 +1,86 @@
+package writer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// restart has the fleet go on from a height under a restart order.
+func (w *world) restart(height uint64) proof.Trust {
+	restarted, order := w.Restarted(height)
+	*w.Sealer = *restarted
+	w.Start = w.now.Add(-time.Duration(w.State.Epoch().Round) * round)
+	return order
+}
+
+func eachWriter(t *testing.T, test func(t *testing.T, w *world, horizon func(*Config))) {
+	for name, horizon := range map[string]time.Duration{"without a horizon": 0, "with one": MinHorizon} {
+		t.Run(name, func(t *testing.T) {
+			test(t, newWorld(t, testnet.Shape{Protocol: ledger.LatestProtocol}), func(c *Config) { c.Horizon = horizon })
+		})
+	}
+}
+
+func TestAWriterThatHasLostNothingGoesOnUnderARestartOrder(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Protocol: ledger.LatestProtocol})
+	u := w.start()
+	first := u.commit(pay(1, 1))
+	for key := range uint64(2) {
+		w.stalled = true
+		waiting := u.submit(pay(2+key, 1))
+		w.run(time.Duration(key) * time.Minute)
+		w.restart(w.State.Height())
+		w.stalled = false
+		w.await(waiting)
+	}
+	for _, u := range []*user{u, w.start()} {
+		if again := u.commit(pay(1, 1)); again[0].Position != first[0].Position || len(w.logged()) != 3 {
+			t.Errorf("the first payment was %+v, and is now %+v; %d are logged", first[0], again[0], len(w.logged()))
+		}
+	}
+}
+
+func TestAWriterTakesARestartOrderAsItsAnchor(t *testing.T) {
+	w, index := newWorld(t, testnet.Shape{Protocol: ledger.LatestProtocol}), NewMemoryIndex(1)
+	u := w.start(withIndex(index))
+	first := u.commit(pay(1, 1))
+	w.stop(u)
+	w.run(time.Second)
+	kept := w.State.Height()
+	moveOne(w)
+	order := w.restart(kept)
+	for _, index := range []Index{index, NewMemoryIndex(2)} {
+		u := w.start(withIndex(index), func(c *Config) { c.Known, c.KnownSince = order.Roster, order.Since })
+		if again := u.commit(pay(1, 1), pay(2, 1)); again[0].Position != first[0].Position {
+			t.Errorf("the first payment was %+v, and is now %+v", first[0], again[0])
+		}
+	}
+}
+
+func TestAWriterThatHasSeenBlocksThatAreGivenUpStops(t *testing.T) {
+	eachWriter(t, func(t *testing.T, w *world, horizon func(*Config)) {
+		for name, lost := range map[string]func(*world){"payments": nothing, "an amendment": moveOne} {
+			for _, since := range []time.Duration{0, time.Minute} {
+				var seal *proof.Sealed
+				w.run(time.Second)
+				kept, running, stopped := w.State.Height(), w.start(horizon), w.start(horizon, keepingOnly(&seal))
+				lost(w)
+				w.run(10 * time.Second)
+				w.stop(stopped)
+				w.restart(kept)
+				w.run(since)
+				for _, u := range []*user{running, w.start(horizon, keepingOnly(&seal), knowing(stopped))} {
+					if w.until("it stops", func() bool { return u.fatal != nil }); !errors.Is(u.fatal, ErrContradicted) {
+						t.Errorf("%v after losing %s, it ends with %v", since, name, u.fatal)
+					}
+					w.stop(u)
+				}
+			}
+		}
+	})
+}

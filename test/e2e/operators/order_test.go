@@ -1,0 +1,130 @@
+//go:build long
+
+package operators
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
+)
+
+func processesOf(validators []devnet.Validator) (all []*devnet.Process) {
+	for i := range validators {
+		all = append(all, &validators[i].Process)
+	}
+	return all
+}
+
+// order goes through the guide up to the order's file, for the log as validator 0 has it.
+func (c *changer) order(name string, changes ...string) (file string) {
+	file = c.path("%s-order.json", name)
+	submit := c.approve(name, append(changes, "--restart")...)
+	if refused := c.run(submit...); !strings.Contains(refused.Stderr, "amend order") {
+		c.t.Errorf("submitting an order gives %+v", refused)
+	}
+	c.run(slices.Concat([]string{"amend", "order", "--out", file}, submit[6:])...).Must(c.t)
+	return file
+}
+
+// awaitExit returns all that a process has logged.
+func (c *changer) awaitExit(p *devnet.Process) string {
+	c.t.Helper()
+	e2e.Eventually(c.t, fmt.Sprint("the exit of ", p.Command), func() bool { return !p.Runs() })
+	said, err := os.ReadFile(p.Log)
+	check(c.t, err)
+	return string(said)
+}
+
+// Five of seven validators lose their disks, and four of those have backups. The blocks since then hold a payment and a suspension.
+func TestOperatorsRestartALogFromBackups(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "7", "--processors", "3", "--accounts", "300", "--epoch", "3s")
+	c := &changer{Network: n, t: t, dir: t.TempDir()}
+	all, witness, absent := processesOf(n.Validators), &n.Gateways[0], &n.Gateways[1]
+	pay := func(g *devnet.Gateway, key int, to string) string {
+		return e2e.Run(t, "transfer", "--key", fmt.Sprint(key), fmt.Sprintf("%d:1", g.Processor), to, "5", "--url", g.URL, "--token="+g.Token, "--wait", "2m").Stdout
+	}
+	positionOf := func(answer string) (position uint64) {
+		_, err := fmt.Sscanf(answer, "posted at position %d", &position)
+		check(t, err)
+		return position
+	}
+	kept := pay(absent, 1, "0:2")
+	n.Kill(&absent.Process)
+	height := n.Status(0).Height + 3
+	c.awaitAll(n.Validators, "go on", func(s node.Status) bool { return s.Height > height })
+	n.Kill(all...)
+	for id := range 4 {
+		check(t, os.CopyFS(c.path("backup-%d", id), os.DirFS(n.Validators[id].DataDir)))
+	}
+	n.Restart(all...)
+	awaitReady(t, n.Validators[0].StatusURL)
+	c.enact(c.approve("suspension", "--suspend", "2"), func() {})
+	lost := pay(witness, 2, "1:2")
+	check(t, os.WriteFile(c.path("lost.json"), c.receipt(positionOf(lost)), 0o600))
+
+	n.Kill(all...)
+	n.Wipe(all[:5]...)
+	for id := range 4 {
+		check(t, os.CopyFS(n.Validators[id].DataDir, os.DirFS(c.path("backup-%d", id))))
+	}
+	n.Restart(all[:4]...)
+	c.awaitAll(n.Validators[:4], "have the newest backup's blocks", func(s node.Status) bool {
+		return s.Height > 0 && !slices.ContainsFunc([]int{0, 1, 2, 3}, func(id int) bool { return c.standing(id).Height != s.Height })
+	})
+	e2e.Eventually(t, "validator 0 to hear of the lost amendment", func() bool { return len(c.plan().Later) > 0 })
+	file := c.order("restart")
+
+	t.Log("A survivor refuses the order. The others begin it, one of them on an empty disk.")
+	plain := slices.Clone(all[5].Command)
+	for _, p := range all[:6] {
+		p.Command = append(p.Command, "--restart", file)
+	}
+	if n.Restart(all[5]); !strings.Contains(c.awaitExit(all[5]), "the restart order gives up all after") {
+		t.Error("the survivor does not say why it has stopped")
+	}
+	all[5].Command = plain
+	n.Restart(all[:5]...)
+	c.awaitAll(n.Validators[:5], "be ready", func(s node.Status) bool { return s.Voting && s.Height > height+20 })
+
+	t.Log("The survivors return with the log that was given up.")
+	n.Restart(all[5:]...)
+	c.awaitAll(n.Validators, "be complete", isComplete)
+	for id := 5; id < 7; id++ {
+		if len(c.stored(id, "given-up-1/log/*")) == 0 {
+			t.Errorf("validator %d has not kept the log that was given up", id)
+		}
+	}
+	if said := c.awaitExit(&witness.Process); !strings.Contains(said, "contradicts the one that this client has stored") {
+		t.Errorf("the gateway that had seen the lost payment says:\n%s", said)
+	}
+	n.Wipe(&witness.Process)
+	n.Restart(&witness.Process, &absent.Process)
+	awaitReady(t, witness.URL)
+	awaitReady(t, absent.URL)
+	again, refused := pay(witness, 2, "1:2"), pay(witness, 3, "2:2")
+	if retried := pay(absent, 1, "0:2"); retried != kept || positionOf(again) <= positionOf(kept) || !strings.Contains(refused, "suspended") {
+		t.Errorf("the kept payment was %q, and is %q; the lost one gives %q, and one to the suspended %q", kept, retried, again, refused)
+	}
+	c.run("anchor", "--from", file).Must(t)
+	c.verifyReceipt(positionOf(kept))
+	c.verifyReceipt(positionOf(again))
+	if verdict := c.run("verify", c.path("lost.json")); !strings.Contains(verdict.Stdout+verdict.Stderr, "given up") {
+		t.Errorf("the lost payment's receipt gives %+v", verdict)
+	}
+
+	t.Log("After a blackout it resumes, with the order still among the flags, and every copy of the log replays.")
+	n.Restart(all...)
+	last := positionOf(pay(absent, 4, "0:2"))
+	var report struct{ Transfers int }
+	n.Run("audit", "--validator", "0", "--validator", "4", "--validator", "6", "--until", fmt.Sprint(last), "--raw", c.path("log"), "--json").Must(t).JSON(t, &report)
+	if c.run("audit", "--file", c.path("log")).Must(t); report.Transfers != 4 {
+		t.Errorf("the log has %d transfers", report.Transfers)
+	}
+}
