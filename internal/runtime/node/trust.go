@@ -26,7 +26,13 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		return trust, err
 	}
 	if head := state.Head(); head != nil {
-		own := keepDate(proof.TrustHeader(&head.Header, state.Roster(), time.Now()), trust)
+		own := proof.TrustHeader(&head.Header, state.Roster(), time.Now())
+		if order, found := head.Header.GivenUp(trust.Roster); found && own.Check(time.Now()) == nil {
+			n.log.Warn("an anchor has a restart order that gives up blocks of this validator, which keeps them until it sees a seal under that order",
+				"height", head.Header.Height, "kept_by_the_order", order.Height)
+			return own, nil
+		}
+		own = keepDate(own, trust)
 		if err := checkLog(trust, &head.Header, state.Roster()); err != nil {
 			return trust, err
 		}

@@ -174,6 +174,14 @@ export function tagged<T extends number | unknown[]>(tag: number, format: Format
   };
 }
 
+/** The same for a structure, which JSON leaves out if it is absent. */
+export function taggedOption<T>(tag: number, format: Format<T>): Format<T | undefined> {
+  return {
+    read: option(format).read,
+    encode: (value) => join(value === undefined ? [] : [u8.encode(tag), format.encode(value)]),
+  };
+}
+
 export function option<T>(format: Format<T>): Format<T | undefined> {
   return {
     read: (json, at) => (json === undefined ? undefined : format.read(json, at)),

@@ -8,6 +8,10 @@ import { signedBy, VoteKey } from "./signatures.js";
 export interface Roster {
   readonly network: Hex;
   readonly hash: Hex;
+  /** What its votes are signed under: the network, or the hash of the roster that the last restart order made. */
+  readonly incarnation: Hex;
+  /** Its last amendment's restart order, if that is one. */
+  readonly order?: Amendment["restart"];
   /** By number. A validator that was removed has no key, and its number is never given to another. */
   readonly validators: readonly (VoteKey | undefined)[];
   /** The operator of each validator. */
@@ -23,6 +27,7 @@ export function found(genesis: Genesis, checkPossession: boolean): Roster {
   return withReachableThreshold({
     network,
     hash: network,
+    incarnation: network,
     validators: genesis.validators.map((validator, id) => keyOf(validator, id, checkPossession)),
     operatorOf: genesis.validators.map((validator) => validator.operator),
     operators: genesis.operators.map((operator) => operator.key),
@@ -87,7 +92,10 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   }
   const threshold = amendment.threshold || roster.threshold;
   operators.push(...amendment.new_operators.map((operator) => operator.key));
-  const next = { ...roster, hash, validators, operatorOf, operators, threshold };
+  const order = amendment.restart;
+  demand(!order || protocol >= 6, "roster", "a restart order needs protocol 6");
+  const incarnation = order ? hash : roster.incarnation;
+  const next = { ...roster, hash, incarnation, order, validators, operatorOf, operators, threshold };
   const approvers = approversOf(next).size;
   const isMajority = 2 * threshold > approvers && amendment.threshold <= approvers && approvers > 0;
   demand(isMajority, "roster", `the threshold must be a majority of the ${approvers} operators`);

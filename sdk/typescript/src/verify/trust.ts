@@ -103,6 +103,14 @@ export class Trust {
   /** Refuses a header that cannot be of the trusted log. */
   admit(history: Roster[], header: Header): void {
     this.demandSameLog(history);
+    for (let count = this.history.length; count > history.length; count--) {
+      const order = this.history[count - 1]?.order;
+      if (order) {
+        const kept = header.height < order.height || markOf(header).header === order.header;
+        demand(kept && history.length <= order.in_force, "roster", `operators have given up header ${header.height}`);
+        count = Math.min(count, order.in_force + 1); // the orders between those two are void
+      }
+    }
     const since = this.since;
     if (since) {
       const same = header.height !== since.height || markOf(header).header === since.header;
@@ -124,7 +132,8 @@ export class Trust {
     const size = fleetOf(sealer).length;
     const signers = [...signersOf(seal, "seal", sealer)];
     const kept = signers.filter(([id, key]) => later.validators[id]?.compressed === key.compressed).length;
-    const honest = kept - faults(Math.max(size, fleetOf(later).length));
+    const restarted = sealer.incarnation !== later.incarnation;
+    const honest = restarted ? 0 : kept - faults(Math.max(size, fleetOf(later).length));
     const recent = Date.now() - milliseconds(header.time_ns) <= this.period;
     const stands = honest >= quorum(size) - faults(size) || (honest > 0 && recent);
     demand(stands, "retired", "a former fleet sealed it, so it needs a logHash to confirm it");
