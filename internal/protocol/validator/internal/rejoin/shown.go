@@ -14,8 +14,9 @@ import (
 // has seen sealed. Those who sealed height S had synced block S-1, so after a blackout a quorum has that block. A validator therefore
 // does not resume below S-1, and that never holds up a fleet whose disks are whole.
 //
-// A client's seal counts for nothing against an operator's word, a sealed nonce, or a disk that is of another log already. Otherwise
-// one processor could stop, for ever, a log that the scheme has accepted in place of a lost one.
+// No processor may stop, for ever, a log that the scheme has accepted in place of a lost one. So a client's seal counts for nothing
+// against a sealed nonce, or a restart order. A log that is older than those orders was accepted by an operator's word, and has
+// then gone on. So its seals count for nothing against that word either, or against a disk that is of another log already.
 
 // keptSeals is how many of the first seals after a resumption are kept. The first two may complete what was voted on before.
 const keptSeals = 4
@@ -33,27 +34,34 @@ type outside struct {
 // lost reports whether a header that someone has seen is of blocks that this validator's log should have, and lacks.
 // Every use of a client's seal or word asks this.
 func (r *Rejoiner) lost(h *proof.Header) bool {
-	from := r.from
+	from, roster := r.from, r.env.Log.Roster()
 	if !r.resumed {
 		from = r.place()
 	}
-	return !r.trusted && h.Height > from.Height && !from.Excludes(h)
+	if sealer := roster.Former(h.Roster); sealer != nil && sealer.Incarnation() != roster.Incarnation() {
+		return false
+	}
+	if h.Version >= ledger.Protocol6 {
+		return h.Height > from.Height || from.Excludes(h)
+	}
+	return (!r.trusted || r.asksOthers()) && h.Height > from.Height && !from.Excludes(h)
 }
 
 // gone reports whether a header shows more to be lost than a blackout can take.
-func (r *Rejoiner) gone(h *proof.Header) bool { return h.Height > r.env.Log.Height()+1 && r.lost(h) }
+func (r *Rejoiner) gone(h *proof.Header) bool {
+	return r.lost(h) && (h.Height > r.env.Log.Height()+1 || h.Version >= ledger.Protocol6 && r.place().Excludes(h))
+}
 
 // behindOutside reports whether a later block is known to have been on a quorum's disks.
 func (r *Rejoiner) behindOutside() bool {
-	height, by, override := r.anchor.Height, "its anchor", "move its anchors aside"
-	if s := r.shownSeal(); s != nil && s.Header.Height > height && r.lost(&s.Header) {
-		height, by, override = s.Header.Height, "a client or a newer validator", "restart this validator too with --trust-journal"
-	}
-	if height <= r.env.Log.Height()+1 {
+	height, by := r.anchor.Height, "its anchor"
+	if s := r.shownSeal(); s != nil && r.gone(&s.Header) {
+		height, by = s.Header.Height, "a client or a newer validator"
+	} else if height <= r.env.Log.Height()+1 {
 		return false
 	}
-	r.wait = &Wait{For: "operators", Advice: fmt.Sprintf("a quorum is at height %d, but %s shows that height %d was sealed: going on would seal a second log; "+
-		"find a disk that has those blocks or, if the scheme accepts their loss, %s", r.env.Log.Height(), by, height, override)}
+	r.wait = &Wait{For: "operators", Advice: fmt.Sprintf("a quorum is at height %d, but %s shows a seal of height %d that it lacks: going on would seal a second log; "+
+		`find a disk that has those blocks or, if the scheme accepts their loss, follow "Restarting the log" in the operators' guide`, r.env.Log.Height(), by, height)}
 	if !r.env.Now.Before(r.nextHello) {
 		r.env.Event("disks_old", "%s", r.wait.Advice)
 	}
@@ -89,7 +97,7 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 		return
 	}
 	h, kept := &m.Head.Header, r.shownSeal()
-	news := len(r.since) < keptSeals && (kept == nil || h.Height > kept.Header.Height)
+	news := len(r.since) < keptSeals && (kept == nil || r.outranks(h, &kept.Header))
 	if !r.lost(h) || !news && r.rivalOf(h) == nil {
 		return
 	}
@@ -106,6 +114,14 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 		r.loseFloor(&m.Head.Seal)
 	}
 	r.stopIfForked()
+}
+
+// outranks reports whether a header shows more to be lost than another does.
+func (r *Rejoiner) outranks(h, other *proof.Header) bool {
+	if r.gone(h) != r.gone(other) {
+		return r.gone(h)
+	}
+	return h.Height > other.Height
 }
 
 // rivalOf returns a seal since the resumption that is not of a header's log, or nil.
