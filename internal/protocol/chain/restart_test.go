@@ -171,3 +171,24 @@ func TestAnOrderNeedsEnoughOfEveryFleetThatItFollows(t *testing.T) {
 		}
 	}
 }
+
+// Under protocols 3 and 4, no entry can suspend a processor while a switch is pending.
+func TestASuspensionNeedNotWaitForASwitchFromAnOldProtocol(t *testing.T) {
+	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.Protocol4} {
+		s := sealerOfFour(protocol)
+		n, w := s.Network, s.Writer(0)
+		last := &s.Seal(w.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Protocol: ledger.Protocol5}))).Header
+		ordered := n.Amended(s.State.Books().Pending, ledger.Amendment{
+			Protocol: ledger.LatestProtocol, Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}},
+			Restart: ledger.Restart{Height: last.Height, Position: last.Position, Header: last.Hash()},
+		})
+		if err := s.State.Obey(ordered); err != nil {
+			t.Fatal(err)
+		}
+		var outcome ledger.Outcome
+		s.Seal(s.Writer(1).Bundle(testnet.Transfer(1, "1:1", "0:1", 5))).Each(func(_ *ledger.Bundle, l *ledger.Logged) { outcome = l.Outcome })
+		if audited(t, s); outcome != ledger.Suspended {
+			t.Errorf("from protocol %d, the first payment after the order is %v", protocol, outcome)
+		}
+	}
+}
