@@ -34,6 +34,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Fences, or waiting as ISS does](fences.md): the seal closes a late slot, so that one stalled committee cannot hold up the log.
 - [Who leads the seal](seal-succession.md): a fixed order from the roster, since liars can steer any ranking.
 - [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
+- [A restart order retires every earlier signature](restart-orders.md): after lost blocks, operators name the last header, and votes are signed under their order.
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.
 - [Nine faults in every committee, at the full rate](faults-at-peak.md): ask one; if it is late, ask more; keep whoever answers first. The seal's views outlast heights.

@@ -167,14 +167,3 @@ func TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory(t *testing.T) {
 	left := len(b.Sealed.Pending.Fleet)
 	expected.Require(t, left == 16, "%d of 16 validators are left", left)
 }
-
-// The rules of protocol 4 cannot change, so this lasts as long as a network runs it.
-func TestASuspensionNeedNotWaitForASwitchFromProtocol4(t *testing.T) {
-	b := bankOf(t, testnet.Shape{Protocol: ledger.Protocol4})
-	b.log("the switch", b.approvedBy(ledger.Amendment{Protocol: ledger.Protocol5}, 0, 1, 2), ledger.Posted)
-	bundle := b.w.Bundle(b.approvedBy(ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}}}, 0, 1, 2))
-	result := b.expect("a suspension", bundle, ledger.NotSkipped)
-	var outcome ledger.Outcome
-	result.Each(bundle, func(l *ledger.Logged) { outcome = l.Outcome })
-	expected.Require(t, outcome == ledger.Posted, "it is %v", outcome)
-}

@@ -66,6 +66,13 @@ func (h *hub) whereabouts(id ledger.ValidatorID) (known []*ledger.Validator) {
 
 // heeds reports whether a message that came under a key may be delivered.
 func (h *hub) heeds(peer wire.Peer, key keys.Public, m wire.Message) bool {
-	_, blocks := m.(*wire.Blocks)
-	return blocks || !h.succeeds(peer, key)
+	if _, blocks := m.(*wire.Blocks); blocks || !h.succeeds(peer, key) {
+		return true
+	}
+	// A survivor may have dropped the blocks since, so its checkpoint is taken too. Before protocol 6, that may be of a log which was given up.
+	switch shown := h.successors.Load().shown; m.(type) {
+	case *wire.Status, *wire.Refusal, *wire.Manifest, *wire.Chunk, *wire.Page:
+		return shown != nil && shown.Protocol >= ledger.Protocol6 && shown.Has(ledger.ValidatorID(peer.ID)) && shown.Validators[peer.ID].Identity == key
+	}
+	return false
 }

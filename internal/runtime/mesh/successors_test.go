@@ -3,7 +3,6 @@ package mesh
 import (
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -21,6 +20,7 @@ func testSuccessor(t *testing.T, logged bool) {
 	sealer := f.Sealer()
 	sealer.Seal(sealer.Writer(0).Bundle(f.Approve(f.Roster, ledger.KeyOf(1), &ledger.Amendment{Validators: []ledger.Change{{ID: 1, Validator: v}}})))
 	next := *sealer.State.Books().Pending
+	next.Protocol = ledger.LatestProtocol
 	behind, heard := f.start(0)
 	ahead, asked := f.start(1)
 	books := ledger.NewBooks(f.Roster)
@@ -43,8 +43,10 @@ func testSuccessor(t *testing.T, logged bool) {
 	if !logged {
 		ahead.Send(to(0, new(wire.Chunk)))
 		ahead.Send(to(0, new(wire.Blocks)))
-		got := wire.Name(heard.next().message)
-		t.Run("its checkpoint", func(t *testing.T) { expected.Require(t, got == "Chunk", "its chunks are not heard") })
+		if got := wire.Name(heard.next().message); got != "Chunk" {
+			t.Fatal("its chunks are not heard")
+		}
+		heard.next()
 	}
 
 	behind.SetBooks(ledger.NewBooks(&next))
