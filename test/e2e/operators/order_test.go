@@ -32,6 +32,13 @@ func (c *changer) order(name string, changes ...string) (file string) {
 	return file
 }
 
+func (c *changer) awaitLevel(validators []devnet.Validator) {
+	c.t.Helper()
+	c.awaitAll(validators, "have the newest backup's blocks", func(s node.Status) bool {
+		return s.Height > 0 && !slices.ContainsFunc(validators, func(v devnet.Validator) bool { return c.standing(int(v.ID)).Height != s.Height })
+	})
+}
+
 // awaitExit returns all that a process has logged.
 func (c *changer) awaitExit(p *devnet.Process) string {
 	c.t.Helper()
@@ -75,9 +82,7 @@ func TestOperatorsRestartALogFromBackups(t *testing.T) {
 		check(t, os.CopyFS(n.Validators[id].DataDir, os.DirFS(c.path("backup-%d", id))))
 	}
 	n.Restart(all[:4]...)
-	c.awaitAll(n.Validators[:4], "have the newest backup's blocks", func(s node.Status) bool {
-		return s.Height > 0 && !slices.ContainsFunc([]int{0, 1, 2, 3}, func(id int) bool { return c.standing(id).Height != s.Height })
-	})
+	c.awaitLevel(n.Validators[:4])
 	e2e.Eventually(t, "validator 0 to hear of the lost amendment", func() bool { return len(c.plan().Later) > 0 })
 	file := c.order("restart")
 
@@ -127,4 +132,53 @@ func TestOperatorsRestartALogFromBackups(t *testing.T) {
 	if c.run("audit", "--file", c.path("log")).Must(t); report.Transfers != 4 {
 		t.Errorf("the log has %d transfers", report.Transfers)
 	}
+}
+
+// The lost blocks have been coded and checkpointed, and the order's own block is then coded too.
+func TestCodedHistoryIsRestartedFromBackups(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, append(slices.Clip(sixteen), "--keep", "1s")...)
+	c, l := &changer{Network: n, t: t, dir: t.TempDir()}, startLoad(t, n)
+	all, restored := processesOf(n.Validators), n.Validators[:12]
+	early := l.position()
+	c.awaitDropping(n.Validators)
+	l.stopped.Store(true)
+	l.senders.Wait()
+	for i := range n.Gateways {
+		n.Kill(&n.Gateways[i].Process)
+	}
+	height := n.Status(0).Height + 3
+	c.awaitAll(n.Validators, "go on", func(s node.Status) bool { return s.Height > height })
+	n.Kill(all...)
+	for _, v := range restored {
+		check(t, os.CopyFS(c.path("backup-%d", v.ID), os.DirFS(v.DataDir)))
+	}
+	n.Restart(all...)
+	c.awaitDropping(n.Validators[12:])
+	n.Wipe(all[:12]...)
+	n.Kill(all...)
+	for _, v := range restored {
+		check(t, os.CopyFS(v.DataDir, os.DirFS(c.path("backup-%d", v.ID))))
+	}
+	n.Restart(all[:12]...)
+	c.awaitLevel(restored)
+	file := c.order("restart")
+	for _, p := range all[:12] {
+		p.Command = append(p.Command, "--restart", file)
+	}
+	n.Restart(all[:12]...)
+	c.awaitAll(restored, "vote", func(s node.Status) bool { return s.Voting })
+	for i := range n.Gateways {
+		n.Restart(&n.Gateways[i].Process)
+	}
+	l.stopped.Store(false)
+	l.start().awaitProgress()
+	n.Restart(all[12:]...)
+	c.awaitAll(n.Validators, "be complete", isComplete)
+	c.awaitDropping(restored)
+	n.Wipe(all[1])
+	n.Restart(all[1])
+	c.awaitAll(n.Validators, "be complete", isComplete)
+	c.verifyReceipt(early)
+	l.finish(1, 15)
 }
