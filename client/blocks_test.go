@@ -34,7 +34,7 @@ func TestKeptBlocksAreBoundedInSizeAndAge(t *testing.T) {
 }
 
 func TestNoKeptBlockOutlastsTheFleetThatSealedIt(t *testing.T) {
-	s := testnet.New(testnet.Shape{Protocol: ledger.Protocol4}).Sealer()
+	s := testnet.New(testnet.Shape{}).Sealer()
 	present := testnet.New(testnet.Shape{Seed: 1}).Roster
 	retired := proof.NewProver(s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 1)))).Update(0, true)
 	fresh := &proof.Update{Salts: []byte{0}}

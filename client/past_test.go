@@ -10,7 +10,7 @@ import (
 )
 
 func TestOneReceiptGivesItsRunAndNoMore(t *testing.T) {
-	sealer := testnet.New(testnet.Shape{}).Sealer()
+	sealer := testnet.New(testnet.Shape{Protocol: ledger.Protocol3}).Sealer() // later receipts show no neighbours
 	traffic, checked := sealer.Traffic(1), 0
 	for range 4 {
 		block := sealer.Seal(traffic.Payments(4, 60)...)

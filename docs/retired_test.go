@@ -29,7 +29,7 @@ func ownTime(s *testnet.Sealer, transfer *proof.Receipt) map[string]*proof.Recei
 	}
 	two, all := replace(0, 2), replace(2, 8)
 
-	forged := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true}).Sealer()
+	forged := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol3}).Sealer()
 	var payments []ledger.Entry
 	for key := range transfer.Position {
 		payments = append(payments, testnet.Transfer(key, "0:0", "1:0", 9))

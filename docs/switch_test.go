@@ -34,7 +34,7 @@ func resealed(n *testnet.Network, r proof.Receipt, roster *ledger.Roster, versio
 
 // switchStory takes a network from protocol 3 to 4, and then has a new operator take the place of operator 0.
 func switchStory() (*testnet.Sealer, map[string]any) {
-	n := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true})
+	n := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol3})
 	s := n.Sealer()
 	before := pay(s)
 	upgrade := lastReceipt(s, s.Switch(ledger.Protocol4))
@@ -52,7 +52,10 @@ func switchStory() (*testnet.Sealer, map[string]any) {
 	w := s.Writer(0)
 	s.Seal(w.Bundle(n.Approve(switched, ledger.KeyOf(1), replacement)))
 	replaced, byLeaver := s.State.Books().Pending, &ledger.Amendment{Threshold: 4}
-	n.Approve(replaced, ledger.Key{}, byLeaver)
+	byLeaver.Previous = replaced.Hash
+	for id, operator := range n.Operators[:3] {
+		byLeaver.Approvals = append(byLeaver.Approvals, ledger.Approval{Operator: uint16(id), Signature: operator.Sign(byLeaver.Terms())})
+	}
 	byNewcomer := *byLeaver
 	byNewcomer.Approvals = []ledger.Approval{byLeaver.Approvals[1], byLeaver.Approvals[2], {Operator: 4, Signature: key.Sign(byLeaver.Terms())}}
 	s.Seal(w.Bundle(byNewcomer.Entry(ledger.KeyOf(2))))

@@ -30,7 +30,7 @@ func must[T any](v T, err error) T {
 
 // story seals the history that the vectors tell, and returns the blocks of the receipts.
 func story() (s *testnet.Sealer, busy, amended, answers *proof.Block) {
-	s = testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true}).Sealer()
+	s = testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 4, BLS: true, Protocol: ledger.Protocol3}).Sealer()
 	n := s.Network
 	zero, one, authority := n.Writer(0, 1), n.Writer(1, 1), n.Writer(ledger.Authority, 1)
 	s.Seal(zero.Swap, one.Swap, authority.Swap)

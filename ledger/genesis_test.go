@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheDateNamesTheNetworkAndDealsNoSeat(t *testing.T) {
-	undated, dated := testnet.New(testnet.Shape{}), testnet.New(testnet.Shape{Protocol: ledger.Protocol4})
+	undated, dated := testnet.New(testnet.Shape{Protocol: ledger.Protocol3}), testnet.New(testnet.Shape{Protocol: ledger.Protocol4})
 	if undated.Roster.Protocol != ledger.Protocol3 || dated.Roster.Protocol != ledger.Protocol4 {
 		t.Errorf("they begin with protocols %d and %d", undated.Roster.Protocol, dated.Roster.Protocol)
 	}

@@ -36,7 +36,7 @@ func TestAFleetOutgrowsNoRosterThatIsStillTrusted(t *testing.T) {
 	}
 	seven(ledger.Protocol4).growTo(10, ledger.Posted)
 
-	b := seven(ledger.Protocol5)
+	b := seven(ledger.LatestProtocol)
 	period := int64(b.Roster.Genesis.Trusted())
 	b.growTo(10, ledger.Invalid)
 	b.growTo(9, ledger.Posted)

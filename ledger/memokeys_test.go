@@ -16,10 +16,10 @@ func TestMemoKeysAreReplacedOnlyUnderProtocol4(t *testing.T) {
 		e, _ := ledger.MemoRotation(b.Roster.Network, 1, ledger.Key{}, b.Processors[1], keys.Generate(), rotated)
 		return e
 	}
-	b := newBank(t)
+	b := bankOf(t, testnet.Shape{Reserves: 1, Protocol: ledger.Protocol3})
 	b.want(b.other, []ledger.Entry{rotation(b)}, ledger.Invalid)
 
-	b = bankOf(t, testnet.Shape{Protocol: ledger.Protocol4})
+	b = bankOf(t, testnet.Shape{})
 	swapped, stripped := rotation(b), rotation(b)
 	swapped.Body[len(swapped.Body)-1]++
 	stripped.Body = stripped.Body[:len(stripped.Body)-len(rotated)]

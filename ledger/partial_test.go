@@ -13,7 +13,7 @@ func acceptPart(position uint64, amount int64) ledger.Entry {
 }
 
 func TestPartOfAHoldIsPaidAndTheRestReleased(t *testing.T) {
-	b := bankOf(t, testnet.Shape{Protocol: ledger.Protocol4, OpeningBalance: 100})
+	b := bankOf(t, testnet.Shape{OpeningBalance: 100})
 	at := b.want(b.w, []ledger.Entry{hold("0:1", "1:1", 30, b.now+9), hold("0:1", "1:1", 5, b.now+9)}, ledger.Held, ledger.Held)[0].Position
 	undone := *b.other
 	executeAt(t, b.State, b.now, false, undone.Bundle(acceptPart(at, 7)))
@@ -33,7 +33,7 @@ func TestPartOfAHoldIsPaidAndTheRestReleased(t *testing.T) {
 }
 
 func TestProtocol3AcceptsNoPartOfAHold(t *testing.T) {
-	b := newBank(t)
+	b := bankOf(t, testnet.Shape{Reserves: 1, Protocol: ledger.Protocol3})
 	at := b.want(b.w, []ledger.Entry{hold("0:1", "1:1", 30, b.now+9)}, ledger.Held)[0].Position
 	b.want(b.other, []ledger.Entry{acceptPart(at, 12), accept(at)}, ledger.Invalid, ledger.Posted)
 }

@@ -40,7 +40,7 @@ func (b *bank) newcomer(name string) (ledger.Amendment, *keys.Private) {
 
 // The first programs of protocol 3 could decode no extension, and a replay of their logs must give their outcomes.
 func TestAnExtensionInAnAmendIsInvalidUnderProtocol3(t *testing.T) {
-	b := newBank(t)
+	b := bankOf(t, testnet.Shape{Reserves: 1, Protocol: ledger.Protocol3})
 	joining, _ := b.newcomer("newcomer")
 	for _, a := range []ledger.Amendment{{Protocol: ledger.Protocol4}, {Protocol: 1}, joining} {
 		for _, operators := range [][]uint16{nil, {0}, {0, 0, 0}, {0, 1, 2}} {
@@ -74,7 +74,7 @@ func TestAnExtensionHasOneEncoding(t *testing.T) {
 }
 
 func TestOnlyAnApprovedUpgradeRaisesTheProtocol(t *testing.T) {
-	b, up := newBank(t), ledger.Amendment{Protocol: ledger.Protocol4}
+	b, up := bankOf(t, testnet.Shape{Reserves: 1, Protocol: ledger.Protocol3}), ledger.Amendment{Protocol: ledger.Protocol4}
 	misnamed := b.approvedBy(removal(8), 0, 1, 2)
 	misnamed.Kind = ledger.Upgrade
 	b.log("an upgrade that switches nothing", misnamed, ledger.Invalid)
@@ -110,7 +110,9 @@ func TestAnOperatorWithoutValidatorsApprovesOnlyUnderProtocol3(t *testing.T) {
 }
 
 func TestTheThresholdStaysWithinReachAcrossTheSwitch(t *testing.T) {
-	b := bankOf(t, fourOperators)
+	shape := fourOperators
+	shape.Protocol = ledger.Protocol3
+	b := bankOf(t, shape)
 	b.log("two operators' leaving", b.approvedBy(removal(2, 3, 6, 7), 0, 1, 2), ledger.Posted)
 	b.log("a switch by the rest", b.approvedBy(ledger.Amendment{Protocol: ledger.Protocol4}, 0, 1), ledger.Unauthorized)
 	b.log("the switch", b.approvedBy(ledger.Amendment{Protocol: ledger.Protocol4}, 0, 1, 2), ledger.Posted)
@@ -150,7 +152,7 @@ func TestASuspensionNeedNotWaitForASwitch(t *testing.T) {
 
 // Four validators are a quorum of six, and not of seven.
 func TestTheLogRefusesMoreJoinersThanCanStart(t *testing.T) {
-	for protocol, want := range map[ledger.Protocol]ledger.Outcome{ledger.Protocol4: ledger.Posted, ledger.Protocol5: ledger.Invalid} {
+	for protocol, want := range map[ledger.Protocol]ledger.Outcome{ledger.Protocol4: ledger.Posted, ledger.Protocol5: ledger.Invalid, ledger.LatestProtocol: ledger.Invalid} {
 		b := bankOf(t, testnet.Shape{Committees: 1, Protocol: protocol})
 		for _, outcome := range []ledger.Outcome{ledger.Posted, ledger.Posted, want} {
 			id := len(b.Sealed.Pending.Validators)
@@ -162,7 +164,7 @@ func TestTheLogRefusesMoreJoinersThanCanStart(t *testing.T) {
 
 // Those that leave may be the last archives, or hold most shards. Nothing in this amendment says otherwise, or accepts the risk.
 func TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory(t *testing.T) {
-	b := bankOf(t, testnet.Shape{Committees: 1, Reserves: 12, Protocol: ledger.Protocol5})
+	b := bankOf(t, testnet.Shape{Committees: 1, Reserves: 12})
 	b.expect("the removal", b.w.Bundle(b.approvedBy(removal(b.Roster.Fleet[4:]...), 0, 1, 2)), ledger.NotSkipped)
 	left := len(b.Sealed.Pending.Fleet)
 	expected.Require(t, left == 16, "%d of 16 validators are left", left)

@@ -16,7 +16,7 @@ import (
 func TestEachHeaderIsInTheHistoryOfEveryLaterOne(t *testing.T) {
 	testnet.UnderEachProtocol(t, func(t *testing.T, founding ledger.Protocol) {
 		s := testnet.New(testnet.Shape{Protocol: founding}).Sealer()
-		if founding == 0 {
+		if founding == ledger.Protocol3 {
 			s.Switch(ledger.Protocol4)
 		}
 		first, leaves := max(s.State.Height(), 1), []canon.Hash{s.Network.Roster.Network}
@@ -35,7 +35,7 @@ func TestEachHeaderIsInTheHistoryOfEveryLaterOne(t *testing.T) {
 				if top, ok := canon.Climb(leaves[height], height, later, path); err != nil || !ok || top != b.Header.History {
 					t.Fatalf("no path leads from %d to %d: %v", height, later, err)
 				}
-				if founding != 0 && !slices.Equal(path, tree.Path(int(height)).Siblings) {
+				if founding != ledger.Protocol3 && !slices.Equal(path, tree.Path(int(height)).Siblings) {
 					t.Fatalf("the path from %d to %d is not that of the whole tree", height, later)
 				}
 			}

@@ -27,7 +27,7 @@ type four struct {
 }
 
 func newFour(t *testing.T) *four {
-	n := testnet.New(testnet.Shape{Committees: 1, Size: 4})
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, Edit: func(g *ledger.Genesis) { g.TrustPeriod = period }})
 	sealer := n.Sealer()
 	last := sealer.Seal(sealer.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
 	return &four{n, t, last, time.Unix(0, last.Header.Time)}
@@ -128,7 +128,8 @@ func TestTrustLastsForThePeriodFromTheLastHeader(t *testing.T) {
 	f := newFour(t)
 	h, founded := &f.last.Header, f.then.Add(-period)
 	trust := proof.Trust{Roster: f.Roster, AsOf: founded}
-	want(t, "an undated genesis", proof.TrustGenesis(f.Roster).Check(f.then), proof.ErrExpired)
+	undated := testnet.New(testnet.Shape{Protocol: ledger.Protocol3}).Roster
+	want(t, "an undated genesis", proof.TrustGenesis(undated).Check(f.then), proof.ErrExpired)
 	want(t, "the period's end", trust.Check(f.then), nil)
 	want(t, "a moment later", trust.Check(f.then.Add(1)), proof.ErrExpired)
 	want(t, "a renewal in time", trust.Renew(h, f.Roster, f.then).Check(f.then.Add(period)), nil)
@@ -142,7 +143,7 @@ func TestTrustLastsForThePeriodFromTheLastHeader(t *testing.T) {
 
 func TestGenesisAloneVerifiesAReceiptOnlyWhileItIsRecent(t *testing.T) {
 	for age, wanted := range map[time.Duration]error{0: nil, 2 * time.Hour: proof.ErrExpired} {
-		n := testnet.New(testnet.Shape{Protocol: ledger.FirstProtocol, Edit: func(g *ledger.Genesis) {
+		n := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 			g.Founded, g.TrustPeriod = time.Now().Add(-age).UnixNano(), time.Hour
 		}})
 		sealer := n.Sealer()

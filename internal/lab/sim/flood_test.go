@@ -45,7 +45,7 @@ func TestFloodsHoldNoMoreMemoryForLastingLonger(t *testing.T) {
 		"later rounds":    func(a attack) wire.Message { return proposal(a, 0, a.n, 0) },
 		"later epochs":    func(a attack) wire.Message { return proposal(a, a.n, 1, 0) },
 		"later heights": func(a attack) wire.Message {
-			return a.liar.redraft(new(wire.Draft), func(d *wire.Draft) { d.Header = proof.Header{Version: ledger.FirstProtocol, Height: 1 + a.n} })
+			return a.liar.redraft(new(wire.Draft), func(d *wire.Draft) { d.Header = proof.Header{Version: ledger.LatestProtocol, Height: 1 + a.n} })
 		},
 		"calls": func(a attack) wire.Message {
 			complaint := a.liar.ambition()

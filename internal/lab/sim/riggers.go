@@ -18,7 +18,8 @@ func riggable(random *rand.Rand) Shape {
 	grid := pick(random, [][3]int{{1, 4, 3}, {1, 7, 3}, {2, 4, 0}, {2, 4, 2}, {3, 4, 1}, {4, 4, 0}, {4, 4, 3}, {2, 7, 0}, {3, 7, 1}}...)
 	return Shape{
 		Committees: grid[0], Size: grid[1], Reserves: grid[2], Operators: grid[1] * pick(random, 1, 2),
-		Window: pick[uint64](random, 16, 48), EpochRounds: pick[uint64](random, 24, 60, 120, 400), Storm: 12 * time.Second, Protocol: ledger.Protocol5,
+		Window: pick[uint64](random, 16, 48), EpochRounds: pick[uint64](random, 24, 60, 120, 400), Storm: 12 * time.Second,
+		Protocol: ledger.LatestProtocol,
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -16,7 +15,7 @@ func TestALaneThatHasLostItsQuorumsGetsOtherMembers(t *testing.T) {
 		t.Run(fmt.Sprint(grid), func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds / 150 {
-				playTimed(t, seed, Shape{Committees: grid[0], Size: grid[1], Reserves: grid[2], Protocol: ledger.Protocol5}, func(h *timed) {
+				playTimed(t, seed, Shape{Committees: grid[0], Size: grid[1], Reserves: grid[2]}, func(h *timed) {
 					for c, committee := range h.referee.head().Epoch.Plan.Committees {
 						for _, id := range shuffled(h.random, committee.Members)[:faults(grid[1])+1] {
 							if m := h.byID[id]; h.params().Lane(c) == 0 {
@@ -37,7 +36,7 @@ func TestALaneThatHasLostItsQuorumsGetsOtherMembers(t *testing.T) {
 
 func TestALeaderOfTheSealThatFencesEverySlotGainsOneDrawForEachEpoch(t *testing.T) {
 	const epochs, rounds = 3, 200
-	w := quietWorld(1, Shape{Committees: 2, Size: 4, Window: 16, EpochRounds: rounds, Protocol: ledger.Protocol5})
+	w := quietWorld(1, Shape{Committees: 2, Size: 4, Window: 16, EpochRounds: rounds})
 	liar := w.byID[w.referee.leader()]
 	liar.faulty = true
 	liar.recompose(func(f *forgery) bool {
@@ -65,7 +64,7 @@ func TestEpochsAreCutShortAmongFaultsAndLiars(t *testing.T) {
 }
 
 func TestALaneThatStopsTwiceInAnEpochGetsOtherMembersTwice(t *testing.T) {
-	playTimed(t, 1, Shape{Committees: 1, Size: 4, Reserves: 9, Protocol: ledger.Protocol5}, func(h *timed) {
+	playTimed(t, 1, Shape{Committees: 1, Size: 4, Reserves: 9}, func(h *timed) {
 		stop := func() {
 			for _, id := range h.referee.head().Epoch.Plan.Committees[0].Members[:2] {
 				m := h.byID[id]

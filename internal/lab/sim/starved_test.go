@@ -23,15 +23,37 @@ func TestAFleetWithNoWorkingCommitteeLetsMembersRejoin(t *testing.T) {
 	}
 }
 
+// twoOfEach returns two members of each committee.
+func (w *world) twoOfEach() (members []*machine) {
+	for _, committee := range w.referee.head().Epoch.Plan.Committees {
+		for _, id := range shuffled(w.random, committee.Members)[:2] {
+			members = append(members, w.byID[id])
+		}
+	}
+	return members
+}
+
+// spendTheCut has the first epoch cut short. The second then cannot be, so no early draw comes to the committees' help.
+func (w *world) spendTheCut() {
+	restart := w.stopping(w.twoOfEach(), (*machine).kill)
+	w.await("a cut", func() string {
+		if w.referee.head().Epoch.Plan.Epoch == 0 {
+			return "the first epoch goes on"
+		}
+		return ""
+	})
+	restart()
+	w.await("voting", func() string { return w.laggard(0) })
+}
+
 // starve returns how long the recovery took.
 func (w *world) starve() time.Duration {
 	w.begin()
 	w.await("starting", func() string { return w.laggard(3) })
-	for _, committee := range w.referee.head().Epoch.Plan.Committees {
-		for _, id := range shuffled(w.random, committee.Members)[:2] {
-			w.byID[id].wipe()
-			w.after(time.Second, w.byID[id].start)
-		}
+	w.spendTheCut()
+	for _, m := range w.twoOfEach() {
+		m.wipe()
+		w.after(time.Second, m.start)
 	}
 	began := w.now
 	w.await("rejoining", func() string {
@@ -43,8 +65,8 @@ func (w *world) starve() time.Duration {
 		return ""
 	})
 	for _, m := range w.machines {
-		if floor := m.floor(); floor.Height > 0 && w.referee.log[floor.Height].Block.Header.Epoch > 0 {
-			w.fail("%s had no nonce sealed in the first epoch", m.name)
+		if floor := m.floor(); floor.Height > 0 && w.referee.log[floor.Height].Block.Header.Epoch > 1 {
+			w.fail("%s had no nonce sealed before the next draw", m.name)
 		}
 	}
 	w.await("voting", func() string { return w.laggard(0) })

@@ -78,7 +78,7 @@ func stuckLane(w *world) func() {
 // starvable has epochs that are long enough to be cut short.
 func starvable(random *rand.Rand) Shape {
 	shape := small(random)
-	shape.Window, shape.Storm, shape.Protocol = pick[uint64](random, 16, 32), 14*time.Second, ledger.Protocol5
+	shape.Window, shape.Storm, shape.Protocol = pick[uint64](random, 16, 32), 14*time.Second, ledger.LatestProtocol
 	shape.EpochRounds = pick[uint64](random, 5, 8) * shape.Window
 	return shape
 }

@@ -28,7 +28,7 @@ type Shape struct {
 	Storm                      time.Duration
 	BLS                        bool            // real vote signatures
 	Encoded                    bool            // messages go through their encoding, and not by pointer
-	Protocol                   ledger.Protocol // to begin with; the first if zero
+	Protocol                   ledger.Protocol // to begin with; the latest if zero
 }
 
 func (s Shape) String() string {

@@ -65,16 +65,6 @@ func (s *Sealer) EndEpoch() {
 	}
 }
 
-// Switch has the authority log a switch of protocol, and returns that block. It goes on until the next would be of the new one.
-func (s *Sealer) Switch(to ledger.Protocol) *proof.Block {
-	w := s.Writer(ledger.Authority)
-	logged := s.Seal(w.Bundle(s.Network.Approve(s.State.Books().Pending, ledger.KeyOf(uint64(to)), &ledger.Amendment{Protocol: to})))
-	for s.State.Roster() != s.State.Books().Pending {
-		s.EndEpoch()
-	}
-	return logged
-}
-
 // Commit executes and seals the next block. All who are up endorse it, and a bare quorum signs the seal.
 func (s *Sealer) Commit(content Content) chain.Committed {
 	return s.seal(s.Execute(content), content.Down)

@@ -198,7 +198,15 @@ func (w *world) settlesOn(holes ...catchup.Span) {
 
 func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
 	lost := catchup.Span{First: 37, Last: 37}
-	w := newWorld(t, 0, catchup.Config{})
+	t.Run("that its successors name", func(t *testing.T) {
+		w := newWorld(t, 0, catchup.Config{})
+		w.restore(w.top(), time.Minute)
+		w.conduct = lacking(lost)
+		w.settlesOn(lost)
+		w.conduct = honest
+		w.complete(5 * time.Minute)
+	})
+	w := sealedOfOld().world(t, 0, catchup.Config{})
 	w.restore(w.top(), time.Minute)
 	w.conduct = lacking(lost)
 	w.pass(20 * time.Minute)
@@ -215,7 +223,7 @@ func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
 
 // No manifest that peers hold names these blocks. At first, peers give a log of retired keys below them.
 func TestAncestryLeadsPastALostBlock(t *testing.T) {
-	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol4, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
 	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
@@ -278,9 +286,14 @@ func TestBlocksBelowALostOneComeIfAManifestNamesThem(t *testing.T) {
 	}
 }
 
-// All peers withhold a block, and give a log of retired keys below it. They give that log's manifest, or the true one.
+// All peers withhold some blocks, and give a log of retired keys below them. They give that log's manifest, or the true one.
 func TestAManifestLeadsToNoForgery(t *testing.T) {
-	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	t.Run("latest", func(t *testing.T) { manifestLeadsToNoForgery(t, ledger.LatestProtocol, 4) }) // past fewer, ancestry leads
+	t.Run("protocol 3", func(t *testing.T) { manifestLeadsToNoForgery(t, ledger.Protocol3, 1) })
+}
+
+func manifestLeadsToNoForgery(t *testing.T, protocol ledger.Protocol, withheld uint64) {
+	n := testnet.New(testnet.Shape{Protocol: protocol, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
 	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
@@ -302,7 +315,7 @@ func TestAManifestLeadsToNoForgery(t *testing.T) {
 						m.Blocks[i] = lie.committed[b.Header.Height].Block
 					}
 				}
-				return lacking(catchup.Span{First: hole.Last, Last: hole.Last})(peer, request, answer)
+				return lacking(catchup.Span{First: hole.Last + 1 - withheld, Last: hole.Last})(peer, request, answer)
 			}
 			if w.pass(10 * time.Minute); given == 0 || w.events["false_source"] == 0 {
 				t.Errorf("%d manifests were given, with the events %v", given, w.events)

@@ -213,8 +213,14 @@ func TestNothingIsAskedThatCannotBeWritten(t *testing.T) {
 	w.restore(w.top(), time.Second)
 }
 
+// Each pace allows one small block a second. A seal that no header names must be checked, and so costs more.
 func TestBackfillYields(t *testing.T) {
-	w := newWorld(t, 0, catchup.Config{MaxPace: 4 << 20})
+	t.Run("named seals", func(t *testing.T) { newWorld(t, 0, catchup.Config{MaxPace: 512 << 10}).yields() })
+	t.Run("protocol 3", func(t *testing.T) { sealedOfOld().world(t, 0, catchup.Config{MaxPace: 4 << 20}).yields() })
+}
+
+func (w *world) yields() {
+	t := w.t
 	w.restore(w.top(), time.Second)
 	w.asked, w.core().status.KnownHeight = nil, 1000
 	if w.pass(5 * time.Second); len(w.asked) > 0 {

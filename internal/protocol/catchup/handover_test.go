@@ -9,11 +9,11 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The founders have all been re-keyed. The log ends with the handover to a third roster, which is that of the anchor.
+// The founders have all been re-keyed. The log ends with the handover to a further roster, which is that of the anchor.
 func TestAnEmptyDiskCatchesUpWithALogThatHasStoppedAtAHandover(t *testing.T) {
 	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, Edit: everyEpoch})
 	sealer := n.Sealer()
-	rekey(sealer, 4, ledger.Amendment{})
+	rekey(sealer, 4)
 	for range 4 {
 		sealer.EndEpoch()
 	}
@@ -21,7 +21,7 @@ func TestAnEmptyDiskCatchesUpWithALogThatHasStoppedAtAHandover(t *testing.T) {
 	writer, join := n.Writer(1, 1), &ledger.Amendment{Validators: []ledger.Change{{ID: 4, Validator: joiner}}}
 	sealer.Commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Swap}})
 	sealer.Commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Bundle(n.Approve(sealer.State.Roster(), ledger.KeyOf(2), join))}})
-	for i := 0; i < 3 && len(sealer.State.Roster().Amendments) < 2; i++ {
+	for i := 0; i < 3 && sealer.State.Roster() != sealer.State.Books().Pending; i++ {
 		sealer.EndEpoch()
 	}
 	last := sealer.State.Head()

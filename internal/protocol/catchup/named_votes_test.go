@@ -12,7 +12,7 @@ import (
 )
 
 func TestOldBlocksAreKeptWithOtherTrueVotesButNoFalseOnes(t *testing.T) {
-	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol4, EpochRounds: 40, Edit: everyEpoch})
+	n := testnet.New(testnet.Shape{EpochRounds: 40, Edit: everyEpoch})
 	sealer, fleet := n.Sealer(), proof.FleetOf(n.Roster)
 	for sealer.Begin(); sealer.State.Head().Header.Checkpoint.Height < 200; {
 		sealer.Seal()

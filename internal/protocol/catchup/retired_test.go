@@ -36,16 +36,11 @@ type theft struct {
 	notedHeader           canon.Hash
 }
 
-// rekey logs an amendment that gives the four validators the keys from a number on.
-func rekey(s *testnet.Sealer, first int, amendment ledger.Amendment) []chain.Committed {
-	for _, id := range s.Network.Roster.Fleet {
-		described, _, _ := s.Network.Validator(first + int(id))
-		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: described})
-	}
-	writer := s.Network.Writer(0, 1)
-	swapped := s.Commit(testnet.Content{Bundles: []*ledger.Bundle{writer.Swap}})
-	bundle := writer.Bundle(s.Network.Approve(s.Network.Roster, ledger.KeyOf(1), &amendment))
-	return []chain.Committed{swapped, s.Commit(testnet.Content{Bundles: []*ledger.Bundle{bundle}})}
+// rekey gives the four validators the keys from a number on, and those operators new ones with the last of them.
+func rekey(s *testnet.Sealer, first int, operators ...ledger.OperatorKey) {
+	amendments := testnet.Handovers(s.Network.Roster, s.Network.NewKeys(s.Network.Roster, first))
+	amendments[len(amendments)-1].Operators = operators
+	s.Enact(s.Writer(0), amendments...)
 }
 
 func newTheft(t *testing.T, upToDate bool) *theft {
@@ -65,7 +60,7 @@ func newTheftOf(t *testing.T, height uint64, operators bool) *theft {
 		party, _ := n.Party(fmt.Sprint("new operator ", id))
 		amendment.Operators = append(amendment.Operators, ledger.OperatorKey{ID: uint16(id), Key: party.Key})
 	}
-	rekey(sealer, 4, amendment)
+	rekey(sealer, 4, amendment.Operators...)
 	for range 4 {
 		sealer.EndEpoch()
 	}
@@ -78,11 +73,12 @@ func newTheftOf(t *testing.T, height uint64, operators bool) *theft {
 		t.Fatal("the new keys are not in force")
 	}
 
-	lie, forger := &past{Network: n, committed: make([]chain.Committed, 1)}, n.Sealer()
-	lie.committed = append(lie.committed, forger.Begin())
+	forger := n.Sealer()
+	forger.Begin()
 	if operators {
-		lie.committed = append(lie.committed, rekey(forger, 8, ledger.Amendment{})...)
+		rekey(forger, 8)
 	}
+	lie := pastOf(t, forger)
 	forger.State.AllBalances()[ledger.ProcessorID(1).Book()][7] = loot
 	for lie.top() < 2*truth.top() {
 		lie.committed = append(lie.committed, forger.Commit(testnet.Content{}))
@@ -189,6 +185,7 @@ func (w *theft) requireTheTrueLog() {
 
 func TestRetiredKeysCannotReplaceARunningValidatorsState(t *testing.T) {
 	w := newTheft(t, true)
+	w.replica.Receive(w.now, wire.Peer{Role: wire.Processor}, &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano()})
 	if w.run(2*w.timing().Resume, w.usually); !w.replica.Status().Voting {
 		t.Fatal("the victim does not vote")
 	}
@@ -327,11 +324,17 @@ func TestFalseBlocksBelowATrueCheckpointStopTheValidator(t *testing.T) {
 
 // The liar need not show a false head. It forges blocks where a true checkpoint's ancestors belong, and answers first.
 func TestBackfillTakesOnlyAncestorsOfTheHead(t *testing.T) {
-	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	testnet.UnderEachProtocol(t, backfillTakesOnlyAncestors)
+}
+
+func backfillTakesOnlyAncestors(t *testing.T, protocol ledger.Protocol) {
+	n := testnet.New(testnet.Shape{Protocol: protocol, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
-	rekey(sealer, 4, ledger.Amendment{})
+	rekey(sealer, 4)
 	for range 80 {
 		sealer.Seal()
+	}
+	for thieves.State.Height() < sealer.State.Height() {
 		thieves.Seal()
 	}
 	p := pastOf(t, sealer)
@@ -507,10 +510,10 @@ func TestADisputeEndsOnceTheLogContradictsBothSides(t *testing.T) {
 	for _, name := range []string{"one", "another"} {
 		forger := w.truth.Sealer()
 		forger.Begin()
-		rekey(forger, 8, ledger.Amendment{})
+		rekey(forger, 8)
 		auditor, _ := w.truth.Party(name)
 		second := w.truth.Approve(forger.State.Books().Pending, ledger.KeyOf(2), &ledger.Amendment{Auditors: []ledger.Party{auditor}})
-		for forger.Seal(forger.Writer(1).Bundle(second)); len(forger.State.Roster().Amendments) < 2; {
+		for forger.Seal(forger.Writer(1).Bundle(second)); forger.State.Roster() != forger.State.Books().Pending; {
 			forger.EndEpoch()
 		}
 		forger.Seal()

@@ -42,7 +42,7 @@ func (w *world) goOn(sealer *testnet.Sealer, d time.Duration) {
 }
 
 func TestSealsLeadPastLostBlocksWhileTheLogGoesOn(t *testing.T) {
-	for protocol, lost := range map[ledger.Protocol]catchup.Span{ledger.Protocol3: {First: 37, Last: 37}, ledger.Protocol4: {First: 23, Last: 40}} {
+	for protocol, lost := range map[ledger.Protocol]catchup.Span{ledger.Protocol3: {First: 37, Last: 37}, ledger.LatestProtocol: {First: 23, Last: 40}} {
 		w, sealer, _ := twoLogs(t, protocol)
 		w.conduct = lacking(lost)
 		w.goOn(sealer, 30*time.Minute)

@@ -36,10 +36,15 @@ type past struct {
 	balances  map[uint64][][]int64 // at each checkpoint
 }
 
-var sealed = sync.OnceValue(func() *past {
+var sealed = sync.OnceValue(func() *past { return sealedUnder(ledger.LatestProtocol) })
+
+// sealedOfOld has headers that name neither votes nor ancestors.
+var sealedOfOld = sync.OnceValue(func() *past { return sealedUnder(ledger.Protocol3) })
+
+func sealedUnder(protocol ledger.Protocol) *past {
 	p := &past{balances: map[uint64][][]int64{}, committed: make([]chain.Committed, 1)}
 	p.Network = testnet.New(testnet.Shape{
-		Committees: 3, Size: 6, Regions: 3, Processors: 40, EpochRounds: 12,
+		Committees: 3, Size: 6, Regions: 3, Processors: 40, EpochRounds: 12, Protocol: protocol,
 		Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
 	})
 	sealer, follower := p.Sealer(), chain.New(p.Roster, p.Scheme)
@@ -60,7 +65,7 @@ var sealed = sync.OnceValue(func() *past {
 		}
 	}
 	return p
-})
+}
 
 func (p *past) top() uint64 { return uint64(len(p.committed) - 1) }
 

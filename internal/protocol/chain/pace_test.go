@@ -12,7 +12,7 @@ import (
 )
 
 func pacedSealer(accounts uint32) *testnet.Sealer {
-	return testnet.New(testnet.Shape{Protocol: ledger.Protocol4, Edit: func(g *ledger.Genesis) {
+	return testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
 		g.Params.Round, g.Params.Window, g.Params.EpochRounds, g.Params.CheckpointEpochs = 50*time.Millisecond, 48, 48, 1
 		g.Processors[0].Accounts = accounts
 	}}).Sealer()

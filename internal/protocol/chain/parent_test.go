@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/keys"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -22,7 +21,7 @@ func (s *countedScheme) Verify(claims ...keys.Claim) bool {
 }
 
 func TestAParentsVotesAreCheckedOnlyIfTheyAreNew(t *testing.T) {
-	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol4})
+	n := testnet.New(testnet.Shape{})
 	s, scheme, fleet := n.Sealer(), &countedScheme{Scheme: n.Scheme}, proof.FleetOf(n.Roster)
 	replica := chain.New(n.Roster, scheme)
 	for range 4 {

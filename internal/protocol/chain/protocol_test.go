@@ -11,7 +11,7 @@ import (
 )
 
 func TestEachHeaderHasItsRostersProtocol(t *testing.T) {
-	n := testnet.New(testnet.Shape{})
+	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol3})
 	s := n.Sealer()
 	s.Switch(ledger.Protocol4)
 	s.Seal()

@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // The draw may have mended a lane that stopped late in the epoch before, and the one cut must not be spent on that.
 func TestANewEpochHasAWindowBeforeItIsCutShort(t *testing.T) {
 	const rounds = 400
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, EpochRounds: rounds, Protocol: ledger.Protocol5}).Roster)
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, EpochRounds: rounds}).Roster)
 	for f.Next == nil {
 		f.step(f.roster)
 	}
@@ -25,7 +24,7 @@ func TestANewEpochHasAWindowBeforeItIsCutShort(t *testing.T) {
 }
 
 func TestALaneWhoseMembersStartedLateDoesNotCutTheFirstEpochShort(t *testing.T) {
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, EpochRounds: 400, Protocol: ledger.Protocol5}).Roster)
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, EpochRounds: 400}).Roster)
 	f.only(0, proof.Fenced)
 	for f.Next == nil {
 		f.step(f.roster)

@@ -224,8 +224,11 @@ func TestADeadReserveIsNotSeatedAmongTooManyDead(t *testing.T) {
 	for seed := range uint64(20) {
 		f := newFleet(t, testnet.New(testnet.Shape{Seed: seed, Size: 30, Operators: 63, Reserves: 3, EpochRounds: 48}).Roster)
 		dead := f.kill(ledger.Faults(30), seed)
+		f.quickest = int(f.Plan.Reserves[0]) // a reserve that never signs may be dead too, and takes nobody's place
 		for count(f.Plan.Reserves, f.absent) == 0 {
-			f.turn(f.roster)
+			if f.turn(f.roster); f.Plan.Epoch > 4 {
+				t.Fatalf("seed %d: none of the dead has given way", seed)
+			}
 		}
 		for _, c := range f.Plan.Committees { // more die, until every committee is at its limit again
 			for _, id := range c.Members {

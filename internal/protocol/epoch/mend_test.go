@@ -11,8 +11,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-const mending = ledger.Protocol5
-
 func (f *fleet) requireQuorums(when string) {
 	f.t.Helper()
 	if size := len(f.Plan.Committees[0].Members); size-f.mostAbsent() < ledger.Quorum(size) {
@@ -25,7 +23,7 @@ var withReserves = []testnet.Shape{{Committees: 1, Size: 4, Reserves: 3}, {Commi
 func TestDeadReservesCostNoCommitteeItsQuorum(t *testing.T) {
 	for _, shape := range withReserves {
 		for seed := range uint64(10) {
-			shape.Seed, shape.EpochRounds, shape.Protocol = seed, 96, mending
+			shape.Seed, shape.EpochRounds = seed, 96
 			f := newFleet(t, testnet.New(shape).Roster)
 			dead := f.kill(0, seed)
 			for _, id := range f.Plan.Reserves[:ledger.Faults(len(f.roster.Fleet))] {
@@ -40,7 +38,7 @@ func TestDeadReservesCostNoCommitteeItsQuorum(t *testing.T) {
 }
 
 func TestReservesThatAreKnownToBeDeadTakeNoCommitteesLastSpareVote(t *testing.T) {
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 7, Reserves: 2, EpochRounds: 96, Protocol: mending}).Roster)
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 1, Size: 7, Reserves: 2, EpochRounds: 96}).Roster)
 	f.kill(2, 1)
 	for range 16 {
 		if f.turn(f.roster); f.Plan.Epoch > 4 && f.mostAbsent() > 1 {
@@ -51,7 +49,7 @@ func TestReservesThatAreKnownToBeDeadTakeNoCommitteesLastSpareVote(t *testing.T)
 
 func TestRenamingRegionsHidesNoDeath(t *testing.T) {
 	for seed := range uint64(10) {
-		n := testnet.New(testnet.Shape{Seed: seed, Committees: 2, Size: 4, EpochRounds: 96, Protocol: mending})
+		n := testnet.New(testnet.Shape{Seed: seed, Committees: 2, Size: 4, EpochRounds: 96})
 		f, a := newFleet(t, n.Roster), new(ledger.Amendment)
 		f.kill(1, seed)
 		for id, v := range f.roster.Validators {
@@ -70,7 +68,7 @@ func TestRenamingRegionsHidesNoDeath(t *testing.T) {
 
 func TestJoinersThatHaveNotStartedCostNoCommitteeItsQuorum(t *testing.T) {
 	for seed := range uint64(10) {
-		n := testnet.New(testnet.Shape{Seed: seed, Committees: 1, Size: 7, EpochRounds: 96, Protocol: mending})
+		n := testnet.New(testnet.Shape{Seed: seed, Committees: 1, Size: 7, EpochRounds: 96})
 		f, a := newFleet(t, n.Roster), new(ledger.Amendment)
 		dead := f.kill(0, seed)
 		for id := ledger.ValidatorID(7); id < 10; id++ {
@@ -94,7 +92,7 @@ func TestTheFirstDrawAfterManyDeathsGivesEveryCommitteeAQuorum(t *testing.T) {
 	t.Parallel()
 	for _, shape := range append([]testnet.Shape{full, {Committees: 4, Size: 30, Operators: 60, Regions: 4}}, withReserves...) {
 		for seed := range uint64(4) {
-			shape.Seed, shape.EpochRounds, shape.Protocol = seed, 200, mending
+			shape.Seed, shape.EpochRounds = seed, 200
 			f := newFleet(t, testnet.New(shape).Roster)
 			dead := f.kill(0, seed)
 			for _, id := range rand.New(rand.NewPCG(seed, 1)).Perm(len(f.roster.Fleet))[:ledger.Faults(len(f.roster.Fleet))] {
@@ -114,7 +112,7 @@ func TestTheFirstDrawAfterManyDeathsGivesEveryCommitteeAQuorum(t *testing.T) {
 // A lying leader of the seal has three committees fenced before each draw, and leaves all but its nine operators' votes of theirs out.
 func TestALeaderThatHidesVotesCapturesNoCommittee(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, testnet.New(testnet.Shape{Committees: 16, Size: 30, Operators: 30, Regions: 4, EpochRounds: 96, Protocol: mending}).Roster)
+	f := newFleet(t, testnet.New(testnet.Shape{Committees: 16, Size: 30, Operators: 30, Regions: 4, EpochRounds: 96}).Roster)
 	lies := func(id ledger.ValidatorID) bool { return f.roster.Validators[id].Operator < 9 }
 	f.absent = func(id ledger.ValidatorID) bool {
 		return !lies(id) && slices.ContainsFunc(f.Plan.Committees[:3], func(c proof.Committee) bool { return slices.Contains(c.Members, id) })
@@ -138,7 +136,7 @@ func TestAQuarterOfEveryCommitteeMoves(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		shape := testnet.Shape{Seed: seed, Committees: 2 + random.IntN(4), Size: 4 + random.IntN(6), Operators: 4 + random.IntN(6), Regions: 1 + random.IntN(4), EpochRounds: 96, Protocol: mending}
+		shape := testnet.Shape{Seed: seed, Committees: 2 + random.IntN(4), Size: 4 + random.IntN(6), Operators: 4 + random.IntN(6), Regions: 1 + random.IntN(4), EpochRounds: 96}
 		held := map[uint16]int{}
 		shape.Edit = func(g *ledger.Genesis) {
 			for i := range g.Validators {
@@ -169,7 +167,7 @@ func TestAQuarterOfEveryCommitteeMoves(t *testing.T) {
 // The deal alone keeps these within their shares.
 func TestExchangesCrowdNoRegion(t *testing.T) {
 	for seed := range uint64(30) {
-		shape := testnet.Shape{Seed: seed, Committees: 2, Size: 4, Operators: 4, EpochRounds: 96, Protocol: mending}
+		shape := testnet.Shape{Seed: seed, Committees: 2, Size: 4, Operators: 4, EpochRounds: 96}
 		shape.Edit = func(g *ledger.Genesis) {
 			for i := range g.Validators {
 				g.Validators[i].Region = fmt.Sprint((i + i/4*int(seed)) % 4)
@@ -196,7 +194,7 @@ func TestALanesOnlyWorkingCommitteeIsNotBenched(t *testing.T) {
 				f.step(f.roster)
 				f.step(f.roster)
 			}
-			if f.benched(1) || protocol >= mending && f.Stalled().Has(1) {
+			if f.benched(1) || protocol >= ledger.Protocol5 && f.Stalled().Has(1) {
 				t.Errorf("protocol %d, %s: benched %t, and committees %b are stalled", protocol, name, f.benched(1), f.Stalled())
 			}
 		}

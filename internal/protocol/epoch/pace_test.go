@@ -22,7 +22,7 @@ func (t *timetable) stumble(visit func()) {
 
 // The sum is what commit c7b185c gives.
 func TestProtocol3IsPacedAsItAlwaysWas(t *testing.T) {
-	table, sum := newTimetable(0), canon.Hash{}
+	table, sum := newTimetable(ledger.Protocol3), canon.Hash{}
 	table.stumble(func() { sum = canon.Sum("test", sum[:], canon.Encode(table.State)) })
 	if got := sum.String(); got != "48c059e8cd97b913816d7b0262d47055971b2b301c50eeae62963edff5e8dc3a" {
 		t.Errorf("the states add up to %s", got)
@@ -30,7 +30,7 @@ func TestProtocol3IsPacedAsItAlwaysWas(t *testing.T) {
 }
 
 func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
-	table := newTimetable(ledger.Protocol4)
+	table := newTimetable(ledger.LatestProtocol)
 	tunings := []epoch.Tuning{epoch.Tuned(table.params), epoch.Tuned(table.params)}
 	tunings[1].Most, tunings[1].Span = tunings[1].Most*5/6, tunings[1].Span*5/6
 	table.choose = func(h *proof.Header) proof.Pace {
@@ -47,7 +47,7 @@ func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
 
 func TestALiarCannotAddUpItsSlack(t *testing.T) {
 	for _, height := range []time.Duration{60 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
-		table := newTimetable(ledger.Protocol4)
+		table := newTimetable(ledger.LatestProtocol)
 		voter, origin := epoch.Tuned(table.params), table.Origin
 		table.choose = func(h *proof.Header) proof.Pace {
 			worst := voter.Pace(table.State, h)

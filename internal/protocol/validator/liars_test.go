@@ -229,6 +229,9 @@ func TestComplaintsCannotKeepAnAggregatorBusy(t *testing.T) {
 func TestAnAggregatorMustSpeakForItsRow(t *testing.T) {
 	for signers, stays := range map[int]bool{9: false, 20: true} {
 		fleet := newFleet(2, 30)
+		for fleet.State.Epoch().Plan.Epoch == 0 { // fences cut an epoch short and end its rows, but never two in a row
+			fleet.Commit(testnet.Content{Fenced: []int{0, 1}})
+		}
 		s := voting(t, fleet, fleet.State.Epoch().SealLeader)
 		row := s.members(1 - s.committee())
 		for _, id := range row {
@@ -246,6 +249,9 @@ func TestAnAggregatorMustSpeakForItsRow(t *testing.T) {
 			sum := s.signed(h.Statement(proof.Prepare, 0), row[:signers]...)
 			s.hear(aggregators[len(aggregators)-1], &wire.Vote{Vote: pbft.Vote{Certificate: *sum}})
 			s.seal(h)
+		}
+		if s.plan().Epoch > 1 {
+			t.Fatal("the rows have been drawn again")
 		}
 		if (len(slices.Compact(aggregators[1:])) == 1) != stays {
 			t.Errorf("with %d votes in each sum, it stayed: %t", signers, !stays)

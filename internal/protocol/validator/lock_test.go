@@ -81,7 +81,8 @@ func TestRecordsOfAViewChangeWithReportsStillBind(t *testing.T) {
 	block := s.freshHeader()
 	lock := s.signed(block.Header.Statement(proof.Prepare, 0))
 	for _, record := range []wal.Record{
-		&wal.Candidate{Candidate: wire.Candidate{Header: block.Header}}, &wal.Accepted{Statement: lock.Statement}, &wal.Prepared{Certificate: *lock},
+		&wal.Candidate{Candidate: wire.Candidate{Header: block.Header, Parent: block.Parent}},
+		&wal.Accepted{Statement: lock.Statement}, &wal.Prepared{Certificate: *lock},
 		&wal.Summoned{Certificate: *s.signed(s.complaint(2))},
 		&wal.Entered{Statement: proof.Statement{Instance: lock.Instance, Phase: proof.Report, View: 3}},
 	} {

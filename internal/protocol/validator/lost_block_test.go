@@ -44,6 +44,7 @@ func TestAStallEndsWithoutALostLastBlock(t *testing.T) {
 			config.TrustJournal, disk.Height = true, lost.Height
 		}
 		v.Validator, v.wakeAt = New(c.now, config, replayed(), disk), c.now
+		v.processorsConsent(c.now, config.Nonce)
 	}
 	c.until("the log goes on", func() bool { return c.log.Height() > lost.Height })
 }

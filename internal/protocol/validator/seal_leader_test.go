@@ -109,7 +109,7 @@ func TestALeaderThatFinishedAnothersHeaderIsExcusedOnlyOnce(t *testing.T) {
 
 // No frame of protocol 3 can carry such a field, but the simulator's liars can set one.
 func TestAFieldThatIsNotHashedFramesNoLeader(t *testing.T) {
-	fleet := newFleet(2, 4)
+	fleet := newFleet(2, 4, func(g *ledger.Genesis) { g.Protocol = ledger.Protocol3 })
 	s := voting(t, fleet, follower(fleet, 0))
 	leader, draft := s.draft(fleet.Execute(idle(fleet, 1)))
 	altered := *draft

@@ -73,7 +73,7 @@ func FuzzRecords(f *testing.F) {
 	b := s.Seal(s.Traffic(1).Mixed(4, 3)...)
 	for _, r := range []Record{
 		&Floor{}, &Accepted{b.Seal.Statement}, &Prepared{b.Seal}, &Batch{Batch: b.Slots[0].Batch}, &Sealed{b},
-		&Candidate{wire.Candidate{Header: b.Header, Closings: b.Closings(), Endorsement: b.Endorsement}},
+		&Candidate{wire.Candidate{Header: b.Header, Closings: b.Closings(), Parent: b.Parent, Endorsement: b.Endorsement}},
 	} {
 		f.Add(canon.Encode(r))
 	}

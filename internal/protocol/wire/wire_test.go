@@ -29,7 +29,7 @@ func nested(t testing.TB) []Message {
 	if err != nil {
 		t.Fatal(err)
 	}
-	batch, candidate := b.Slots[0].Batch, Candidate{Header: b.Header, Closings: b.Closings(), Endorsement: b.Endorsement}
+	batch, candidate := b.Slots[0].Batch, Candidate{Header: b.Header, Closings: b.Closings(), Parent: b.Parent, Endorsement: b.Endorsement}
 	report := pbft.Vote{Certificate: b.Seal, Base: 3, Prepared: []*proof.Certificate{&b.Seal}}
 	report.Phase = proof.Report
 	draft, newView := &Draft{Candidate: candidate, Previous: &b.Seal}, &NewView{pbft.NewView{View: 2, Reports: []pbft.Vote{report}}}

@@ -30,7 +30,7 @@ func TestTheEndOfAHoldIsFoundInTheLog(t *testing.T) {
 }
 
 func TestANoticeIsFoundInTheLog(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	u, notice := w.start(), pay(1, 0)
 	notice.Memo, notice.RawMemo, notice.Reference = "why", true, "recall"
 	results := u.submit(notice)

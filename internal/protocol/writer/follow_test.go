@@ -116,16 +116,14 @@ func TestRosterChangesAreFollowed(t *testing.T) {
 	before.reach(Standby)
 	w.stop(before)
 	for i := range 3 { // give every validator a new vote key, so that only the latest roster verifies
-		var changes []ledger.Change
-		for id := range 8 {
-			v, _, _ := w.Network.Validator(8*(i+1) + id)
-			changes = append(changes, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
+		roster := w.State.Roster()
+		for _, a := range testnet.Handovers(roster, w.Network.NewKeys(roster, 8*(i+1))) {
+			key := ledger.KeyOf(uint64(100 + len(w.State.Roster().Amendments)))
+			if r := u.commit(w.Network.Approve(w.State.Roster(), key, a))[0]; r.Outcome != ledger.Posted {
+				t.Fatal(r.Outcome)
+			}
+			w.awaitRoster()
 		}
-		amend := w.Network.Approve(w.State.Roster(), ledger.KeyOf(uint64(i)), &ledger.Amendment{Validators: changes})
-		if r := u.commit(amend)[0]; r.Outcome != ledger.Posted {
-			t.Fatal(r.Outcome)
-		}
-		w.awaitRoster()
 	}
 	u.commit(pay(10, 1))
 	w.start().commit(pay(11, 1))

@@ -27,7 +27,7 @@ func startPair(t *testing.T, protocol ledger.Protocol) (w *world, holder, other 
 func (w *world) generation() uint64 { return w.State.Books().Of(0).Generation }
 
 func TestWritersThatForwardDoNotDuel(t *testing.T) {
-	w, holder, other := startPair(t, ledger.Protocol4)
+	w, holder, other := startPair(t, ledger.LatestProtocol)
 	for n := uint64(0); n < 20_000; n += 2000 {
 		both := payments(n+100, 1500)
 		own := append(chainOf(n+1, n+2, n+3), other.payUnless(n+4, n+5))
@@ -61,7 +61,7 @@ func TestAWriterTakesOverIfForwardingFails(t *testing.T) {
 		"the number is changed": func(w *world, _ *user) { onForward(w, func(m *wire.Forward) { m.Number++ }) },
 		"the sender is changed": func(w *world, _ *user) { onForward(w, func(m *wire.Forward) { m.Sender[0]++ }) },
 	} {
-		w, holder, other := startPair(t, ledger.Protocol4)
+		w, holder, other := startPair(t, ledger.LatestProtocol)
 		harm(w, holder)
 		results := other.submit(pay(1, 1))
 		if took := w.await(results); took > time.Second+4*round || w.generation() != 2 || results[0].Status != Committed {
@@ -81,7 +81,7 @@ func TestNothingIsForwardedUnderProtocol3(t *testing.T) {
 }
 
 func TestTheHolderChecksAForwardedCondition(t *testing.T) {
-	w, holder, other := startPair(t, ledger.Protocol4)
+	w, holder, other := startPair(t, ledger.LatestProtocol)
 	first, second := holder.submit(pay(1, 1)), other.submit(other.payUnless(2, 1))
 	if w.settle(first, second); second[0].Status != Conflict || len(w.logged()) != 1 {
 		t.Errorf("got %+v, with %d keys logged", second[0], len(w.logged()))
@@ -91,7 +91,7 @@ func TestTheHolderChecksAForwardedCondition(t *testing.T) {
 // The other Writer plays a thief of the old key. One of its entries is in the holder's bundle when the rotation is logged,
 // and a validator delivers that again afterwards.
 func TestARotationVoidsWhatWasForwarded(t *testing.T) {
-	w, holder, thief := startPair(t, ledger.Protocol4)
+	w, holder, thief := startPair(t, ledger.LatestProtocol)
 	next := keys.FromSeed([32]byte{7})
 	holder.AddKey(next)
 	w.stalled = true
@@ -122,7 +122,7 @@ func TestForwardingWritersAnswerTrulyWhateverBefallsTheirMessages(t *testing.T) 
 		results []Result
 	}
 	for seed := range uint64(24) {
-		w, _, _ := startPair(t, ledger.Protocol4)
+		w, _, _ := startPair(t, ledger.LatestProtocol)
 		w.start(forwarding)
 		random := rand.New(rand.NewPCG(seed, 1))
 		var seen []wire.Message
@@ -171,7 +171,7 @@ func TestForwardingWritersAnswerTrulyWhateverBefallsTheirMessages(t *testing.T) 
 }
 
 func TestForwardingBeginsWhileTheLongTermKeyIsDown(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	key := &distantKey{Signer: w.Network.Processors[0]}
 	configure := func(c *Config) { c.Forward, c.Key = true, key }
 	holder, other := w.start(configure), w.start(configure)

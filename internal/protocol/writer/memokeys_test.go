@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnothersMemoKeyRestsOnNoValidatorsWord(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	other, u, memo := w.Writer(1), w.start(), keys.MemoPublic{9}
 	u.reach(Standby)
 	lies := []ledger.MemoChanges{nil, {{Processor: 1, Key: keys.MemoPublic{8}}}, {{Processor: 0, Key: memo}}}

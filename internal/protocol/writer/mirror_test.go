@@ -89,6 +89,8 @@ func (w *world) forgeReads() (forged map[string]int) {
 		switch m := m.(type) {
 		case *wire.Manifest:
 			m.Manifest.Books[1].Accounts = 1
+		case *wire.Part:
+			m.Part.Book.Accounts = 1
 		case *wire.Chunk:
 			m.Data[15]++
 		case *wire.Updates:
@@ -107,8 +109,11 @@ func (w *world) forgeReads() (forged map[string]int) {
 	return forged
 }
 
-func TestNoReadRestsOnAValidatorsWord(t *testing.T) {
-	w := newWorld(t, testnet.Shape{EpochRounds: 40})
+func TestNoReadRestsOnAValidatorsWord(t *testing.T) { testnet.UnderEachProtocol(t, noReadRestsOnAWord) }
+
+// A checkpoint of protocol 3 comes as a whole manifest, and a later one as the processor's own part.
+func noReadRestsOnAWord(t *testing.T, protocol ledger.Protocol) {
+	w := newWorld(t, testnet.Shape{EpochRounds: 40, Protocol: protocol})
 	other, first := w.Writer(1), w.start()
 	first.commit(pay(1, 10), open(2, "Ada"))
 	w.until("there is a checkpoint", func() bool { return w.past.manifest != nil })

@@ -14,7 +14,7 @@ import (
 )
 
 func worldWithParts(t *testing.T) *world {
-	w := newWorld(t, testnet.Shape{EpochRounds: 40, Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{EpochRounds: 40})
 	w.start().commit(pay(1, 10))
 	w.until("there is a checkpoint", func() bool { return w.past.manifest != nil })
 	w.Seal()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestOneValidatorIssuesAFormerFleetsReceiptAgain(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	payer := w.start()
 	early := payer.commit(pay(1, 1))[0].Position
 	w.stop(payer)
@@ -44,7 +44,7 @@ func TestOneValidatorIssuesAFormerFleetsReceiptAgain(t *testing.T) {
 }
 
 func TestALiarCannotKeepAReceiptUnderARetiredSeal(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	early := u.commit(pay(1, 1))[0].Position
 	w.stop(u)

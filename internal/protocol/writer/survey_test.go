@@ -138,12 +138,12 @@ func TestANewWriterWeighsWhatItsSourcesShow(t *testing.T) {
 	replace := func(first int) func(*world) { return func(w *world) { w.replaceFleet(first) } }
 	twice := func(w *world) { w.replaceFleet(8); w.replaceFleet(16) }
 	twin := func(w *world) {
-		amendment := &ledger.Amendment{}
-		for _, id := range w.State.Roster().Fleet {
-			v, _, _ := w.Network.Validator(8 + int(id))
-			amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: v})
+		amendments := testnet.Handovers(w.State.Roster(), w.Network.NewKeys(w.State.Roster(), 8))
+		amendment := amendments[len(amendments)-1]
+		for _, earlier := range amendments[:len(amendments)-1] {
+			w.enact(earlier)
 		}
-		entry := w.Network.Approve(w.State.Roster(), ledger.KeyOf(0), amendment)
+		entry := w.Network.Approve(w.State.Roster(), ledger.KeyOf(uint64(len(amendments)-1)), amendment)
 		slices.Reverse(amendment.Approvals)
 		entry.Body = canon.Encode(amendment)
 		w.pool = append(w.pool, w.Writer(1).Bundle(entry))

@@ -24,7 +24,7 @@ func (w *world) mustProve(u *proof.Update, position uint64) {
 
 // A later seal vouches for an old header, but not for the votes that came with it.
 func TestOnlyUpdatesWithCheckedVotesAreOfferedForReceipts(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	first := w.start()
 	old := w.receipt(first.commit(pay(1, 10))[0].Position).Proof.Header.Height
 	w.stop(first)
@@ -46,7 +46,7 @@ func TestOnlyUpdatesWithCheckedVotesAreOfferedForReceipts(t *testing.T) {
 }
 
 func TestLiarsSpoilNoOldUpdate(t *testing.T) {
-	w := newWorld(t, testnet.Shape{Protocol: ledger.Protocol4})
+	w := newWorld(t, testnet.Shape{})
 	u := w.start()
 	for _, position := range []uint64{u.commit(pay(1, 10))[0].Position, w.othersPay() + 1} {
 		header := w.receipt(position).Proof.Header.Mark()

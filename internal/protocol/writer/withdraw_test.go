@@ -38,7 +38,7 @@ func TestWithdrawnEntriesAreLoggedOnlyForOthers(t *testing.T) {
 // No validator has taken the bundles, so only sending them again could log them.
 func TestAWithdrawnEntryThatWasBundledOrForwardedIsVoided(t *testing.T) {
 	for _, forwarded := range []bool{false, true} {
-		w, u, other := startPair(t, ledger.Protocol4)
+		w, u, other := startPair(t, ledger.LatestProtocol)
 		if forwarded {
 			w.stop(u)
 			u = other
@@ -75,7 +75,7 @@ func TestAWithdrawalKeepsTheGenerationWhileTheKeyCannotSign(t *testing.T) {
 
 // The log stalls, so the entry is withdrawn well before anything could seal it.
 func TestAWithdrawnEntryThatValidatorsHoldIsVoided(t *testing.T) {
-	w, u, _ := startPair(t, ledger.Protocol5)
+	w, u, _ := startPair(t, ledger.LatestProtocol)
 	w.stalled = true
 	u.submit(pay(1, 1))
 	w.until("a validator has the bundle", func() bool { return len(w.booked)+len(w.pool) > 0 })

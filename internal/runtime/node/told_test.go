@@ -15,7 +15,7 @@ import (
 
 // isFound reports whether a peer at genesis comes to verify the seal of a survivor, after amendments that each re-key some validators.
 func isFound(amendments, validators int) bool {
-	n := testnet.New(testnet.Shape{Committees: 16, EpochRounds: 4})
+	n := testnet.New(testnet.Shape{Committees: max(16, validators), EpochRounds: 4}) // so that a quorum stays
 	s := n.Sealer()
 	for i := range amendments {
 		a := new(ledger.Amendment)

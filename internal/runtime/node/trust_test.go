@@ -66,7 +66,7 @@ func TestAStartThatADamagedDiskStopsSaysWhatToDo(t *testing.T) {
 
 // A start notes the anchors that it is given, so later damage to them costs nothing.
 func TestRotInAGivenAnchorNeedsNoOperator(t *testing.T) {
-	f := start(t, Options{})
+	f := startEdited(t, Options{}, 0, nil, testnet.Shape{Edit: func(g *ledger.Genesis) { g.TrustPeriod = ledger.DefaultTrustPeriod }})
 	setup, want := *f.setup, f.amended("joiner")
 	setup.Genesis, setup.DataDir, setup.RosterFile = filepath.Join(t.TempDir(), "alone"), t.TempDir(), filepath.Join(t.TempDir(), "roster")
 	given := filepath.Join(setup.DataDir, "roster.json")

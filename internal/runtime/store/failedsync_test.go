@@ -59,7 +59,7 @@ func (s *story) runOn(o Options, use func(*Store) error) error {
 	return errors.Join(err, store.Close())
 }
 
-func TestASampleOfFailedSyncs(t *testing.T) { toldAnew().failSyncs(t, 5) }
+func TestASampleOfFailedSyncs(t *testing.T) { told().failSyncs(t, 5) }
 
 // Each sync of each kind of file fails in turn, and the validator is started again. What it then holds must outlast a reboot.
 func (s *story) failSyncs(t *testing.T, every int64) {

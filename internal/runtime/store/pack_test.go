@@ -18,7 +18,7 @@ import (
 
 // idleLog has a few payments, some fences, and a block with another seal than the next names.
 func idleLog() (log []chain.Committed) {
-	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol4, Processors: 4, EpochRounds: 100})
+	n := testnet.New(testnet.Shape{Processors: 4, EpochRounds: 100})
 	s, fleet := n.Sealer(), proof.FleetOf(n.Roster)
 	w := n.Writer(0, 1)
 	log = append(log, s.Begin())

@@ -15,8 +15,8 @@ import (
 )
 
 // switching is a story with a switch of protocol. It goes on under the new one, if this program can.
-func switching(t *testing.T, to ledger.Protocol) *story {
-	network := testnet.New(testnet.Shape{EpochRounds: 4, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
+func switching(t *testing.T, from, to ledger.Protocol) *story {
+	network := testnet.New(testnet.Shape{Protocol: from, EpochRounds: 4, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
 	sealer, follower := network.Sealer(), chain.New(network.Roster, network.Scheme)
 	traffic := sealer.Traffic(1)
 	sealer.Seal(traffic.Payments(3, 12)...)
@@ -37,7 +37,7 @@ func switching(t *testing.T, to ledger.Protocol) *story {
 
 func TestPowerLossAtEveryWriteOfASwitch(t *testing.T) {
 	t.Parallel()
-	s, p := switching(t, ledger.Protocol4), new(progress)
+	s, p := switching(t, ledger.Protocol3, ledger.Protocol4), new(progress)
 	var found []crash
 	store := s.start(t, crashes(created(t), 1, p, func(c crash) { found = append(found, c) }))
 	must(t, errors.Join(s.play(store.Store, p), store.Close()))
@@ -64,7 +64,7 @@ func TestPowerLossAtEveryWriteOfASwitch(t *testing.T) {
 }
 
 func TestAFolderThatHasSwitchedTooFarIsRefused(t *testing.T) {
-	store, err := Open(dir, options(switching(t, ledger.LatestProtocol+1).written(t)))
+	store, err := Open(dir, options(switching(t, ledger.LatestProtocol, ledger.LatestProtocol+1).written(t)))
 	if err == nil {
 		store.Close()
 	}

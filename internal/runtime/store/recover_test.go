@@ -16,7 +16,7 @@ import (
 // that execution gave, so that the next blocks lead to the same headers and checkpoints.
 func TestEveryBookmarkGivesTheStateThatExecutionDid(t *testing.T) {
 	told().recoverAtEveryBookmark(t)
-	toldAnew().recoverAtEveryBookmark(t)
+	told().recoverAtEveryBookmark(t)
 }
 
 func (s *story) recoverAtEveryBookmark(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 // A validator starts under an order twice, and votes the first time. Power fails at every write, and it then starts once more.
 func TestPowerLossAtEveryWriteOfARestartOrder(t *testing.T) {
 	t.Parallel()
-	s, p := toldAnew(), new(progress)
+	s, p := told(), new(progress)
 	ordered, next := s.network.Order(s.network.Roster, &s.blocks[s.height()].Header).Roster, s.height()+1
 	vote := &wal.Accepted{Statement: proof.Statement{Instance: proof.Instance{Committee: proof.Fleet, Term: next}, View: 7, Sequence: next}}
 	var found []crash
@@ -52,7 +52,7 @@ func TestPowerLossAtEveryWriteOfARestartOrder(t *testing.T) {
 
 func TestPowerLossAtEveryWriteOfGivingUpALog(t *testing.T) {
 	t.Parallel()
-	s, fs := toldAnew(), toldAnew().written(t)
+	s, fs := told(), told().written(t)
 	operators, err := fs.Create(dir+"/validator.key", "")
 	must(t, errors.Join(err, operators.Close()))
 	var found []crash

@@ -15,7 +15,7 @@ func TestShortcutsThroughASampleOfCrashes(t *testing.T) { crashWithShortcuts(t, 
 
 func crashWithShortcuts(t *testing.T, every int) {
 	t.Parallel()
-	s := toldAnew()
+	s := told()
 	t.Run("power loss", func(t *testing.T) { s.losePowerAtWrites(t, every) })
 	t.Run("failed writes", func(t *testing.T) { s.failWrites(t, int64(every)) })
 	t.Run("power loss after a restart", func(t *testing.T) { s.losePowerAfterRestarts(t, int64(every)) })
@@ -24,7 +24,7 @@ func crashWithShortcuts(t *testing.T, every int) {
 
 func TestDamageToAWaypointCostsNothing(t *testing.T) {
 	t.Parallel()
-	s, fs := toldAnew(), created(t)
+	s, fs := told(), created(t)
 	store := s.start(t, fs)
 	store.segmentBytes = maxSegmentBytes // so that the waypoint is of the newest segment
 	half := len(s.records) / 2
@@ -53,7 +53,7 @@ func spoilt(data []byte) (variants [][]byte) {
 }
 
 func TestAScanFromAWaypointFindsWhatAWholeOneDoes(t *testing.T) {
-	s, fs := toldAnew(), created(t)
+	s, fs := told(), created(t)
 	store, resumed := s.start(t, fs), 0
 	defer store.Close()
 	for _, turn := range s.turns {

@@ -51,5 +51,8 @@ func (c *checkpoints) survey() error {
 			return err
 		}
 	}
-	return format.Refusal(c.dir.load(bookmarkName, versioned(new(chain.Bookmark))))
+	return cmp.Or(
+		format.Refusal(c.dir.load(bookmarkName, versioned(new(chain.Bookmark)))),
+		format.Refusal(c.dir.load(waypointName, versioned(new(waypoint)))),
+	)
 }

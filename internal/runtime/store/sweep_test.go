@@ -68,7 +68,7 @@ func owned(fs vfs.FS) Options {
 	return o
 }
 
-func TestASampleOfFailedCalls(t *testing.T) { toldAnew().failCalls(t, 61) }
+func TestASampleOfFailedCalls(t *testing.T) { told().failCalls(t, 61) }
 
 // A fault begins at each call of the file layer in turn, whatever its kind, during a start, the scrub, a patrol of checkpoints and the repair
 // of a share. Then it passes. That start may stop, but the next must find all that was stored.

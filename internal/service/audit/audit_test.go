@@ -279,16 +279,10 @@ func TestNetPositions(t *testing.T) {
 
 func TestTheAuditFollowsAmendments(t *testing.T) {
 	s := testnet.New(testnet.Shape{}).Sealer()
-	traffic, amendment := s.Traffic(1), &ledger.Amendment{}
-	for id := range 8 { // new keys for everyone
-		v, _, _ := s.Network.Validator(100 + id)
-		amendment.Validators = append(amendment.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
-	}
-	s.Seal(traffic.Writer(0).Bundle(s.Network.Approve(s.Network.Roster, traffic.Key(), amendment)))
-	s.EndEpoch()
-	s.EndEpoch() // the plan of the first had been drawn already
+	traffic, amendments := s.Traffic(1), testnet.Handovers(s.Network.Roster, s.Network.NewKeys(s.Network.Roster, 100))
+	s.Enact(traffic.Writer(0), amendments...)
 	last := s.Seal(traffic.Mixed(2, 5)...)
-	if got := run(t, options(s)); got.Position != last.Header.Position || len(s.State.Roster().Amendments) != 1 {
+	if got := run(t, options(s)); got.Position != last.Header.Position || len(s.State.Roster().Amendments) != len(amendments) {
 		t.Fatalf("got %+v", got)
 	}
 	last.Seal = *s.Network.Certify(proof.FleetOf(s.Network.Roster), last.Seal.Statement, 8)

@@ -31,7 +31,7 @@ const benchBundles, benchEach = 250, 160
 // signatures, 150 million accounts, and blocks of 40,000 transfers in 250 bundles, with a checkpoint nearly always under way.
 // The time covers all of Run, from the proofs of possession to the last check of keys and sums.
 func BenchmarkAudit(b *testing.B) {
-	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.Protocol4} {
+	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.LatestProtocol} {
 		b.Run(fmt.Sprint("protocol", int(protocol)), func(b *testing.B) {
 			n := testnet.New(testnet.Shape{
 				Protocol: protocol, Committees: 32, Size: 30, Operators: 60, Regions: 4, Processors: 60, Accounts: 2_500_000,

@@ -15,7 +15,7 @@ import (
 )
 
 func TestFlowsGiveAnAuditsNetPositionsForAnyPeriod(t *testing.T) {
-	l, dir, random := newStretched(t, ledger.Protocol4, 1, false), t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	l, dir, random := newStretched(t, ledger.LatestProtocol, 1, false), t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	traffic := l.Traffic(2)
 	for range 2 * l.State.Books().Position {
 		traffic.Key()

@@ -11,7 +11,7 @@ import (
 func TestAnAuditReadsALogThatStallsAtItsAnchorsHandover(t *testing.T) {
 	t.Parallel()
 	s := rekeyed()
-	blocks := s.Blocks[:1+slices.IndexFunc(s.Blocks, func(b *proof.Block) bool { return b.Header.Roster != b.Header.NextRoster })]
+	blocks := s.Blocks[:1+slices.IndexFunc(s.Blocks, func(b *proof.Block) bool { return b.Header.NextRoster == s.State.Roster().Hash })]
 	forged, _ := payments(2, 10)
 	handover := &blocks[len(blocks)-1].Header
 	until := func(served []*proof.Block, position uint64) audit.Options {

@@ -15,7 +15,7 @@ func TestAHeadingInAPipeOfFlowsIsSavedAtOnce(t *testing.T) {
 
 // The first run ends one block before a checkpoint is whole.
 func TestAResumedAuditSavesEveryCheckpoint(t *testing.T) {
-	l := newStretched(t, ledger.Protocol4, 1, false)
+	l := newStretched(t, ledger.LatestProtocol, 1, false)
 	first, err := readCheckpoint(l.bounds[1])
 	if err != nil {
 		t.Fatal(err)

@@ -14,12 +14,13 @@ import (
 // rekeyed returns a log in which every validator has been given a new vote key, and every operator a new key.
 func rekeyed() *testnet.Sealer {
 	s, traffic := payments(1, 10)
-	a := newVoteKeys(s, 100)
+	amendments := newVoteKeys(s, 100)
+	a := amendments[len(amendments)-1] // the founders' keys approve them all
 	for id, operator := range s.Network.Genesis.Operators {
 		party, _ := s.Network.Party(operator.Name + " again")
 		a.Operators = append(a.Operators, ledger.OperatorKey{ID: uint16(id), Key: party.Key})
 	}
-	amend(s, traffic, a, 10)
+	amend(s, traffic, amendments, 10)
 	return s
 }
 

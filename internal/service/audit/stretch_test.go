@@ -41,15 +41,8 @@ func newStretched(t *testing.T, protocol ledger.Protocol, seed uint64, repeats b
 	pay()
 	newcomer, _ := s.Network.Party("newcomer")
 	a := &ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}}}
-	rekeyed := s.Network.Genesis.Validators
-	if protocol >= ledger.Protocol5 { // a quorum must stay
-		rekeyed = rekeyed[:ledger.Faults(len(rekeyed))]
-	}
-	for id, v := range rekeyed {
-		fresh, _, _ := s.Network.Validator(100 + id)
-		v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
-		a.Validators = append(a.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
-	}
+	rekeying := testnet.Handovers(s.Network.Roster, s.Network.NewVoteKeys(s.Network.Roster, 100))
+	a.Validators = rekeying[0].Validators
 	if s.State.Roster().Protocol == ledger.Protocol3 {
 		s.Switch(ledger.Protocol4)
 	}
@@ -61,6 +54,7 @@ func newStretched(t *testing.T, protocol ledger.Protocol, seed uint64, repeats b
 	for range 4 {
 		s.EndEpoch()
 	}
+	s.Enact(traffic.Writer(ledger.Authority), rekeying[1:]...)
 	s.Seal(traffic.Writer(0).Bundle(testnet.Transfer(1<<41, "0:1", "0:2", 1), testnet.Transfer(1<<42, "0:1", "0:2", 1)))
 	l := &stretched{T: t, Sealer: s}
 	o := l.options()
@@ -158,7 +152,7 @@ func TestStretchesJoinIntoTheWholeAudit(t *testing.T) {
 }
 
 func TestAStretchResumes(t *testing.T) {
-	l := newStretched(t, ledger.Protocol3, 1, true)
+	l := newStretched(t, ledger.LatestProtocol, 1, true)
 	o := l.between(1, 4)
 	o.State = t.TempDir()
 	for runs := 0; ; runs++ {
@@ -182,7 +176,7 @@ func TestAStretchResumes(t *testing.T) {
 }
 
 func TestAJoinFindsGapsAndOtherLogs(t *testing.T) {
-	l, fork := newStretched(t, ledger.Protocol4, 1, false), newStretched(t, ledger.Protocol4, 2, false)
+	l, fork := newStretched(t, ledger.LatestProtocol, 1, false), newStretched(t, ledger.LatestProtocol, 2, false)
 	first, rest := l.result(l.between(0, 1)), l.result(l.between(1, -1))
 	l.mustNotJoin("no start", ErrGap, rest)
 	l.mustNotJoin("no middle", ErrGap, first, l.result(l.between(2, -1)))
@@ -228,7 +222,7 @@ func (l *stretched) doctored(path string, change func(tallies []*tally, balances
 }
 
 func TestAJoinFindsADoctoredResult(t *testing.T) {
-	l := newStretched(t, ledger.Protocol4, 1, false)
+	l := newStretched(t, ledger.LatestProtocol, 1, false)
 	first, rest := l.result(l.between(0, 1)), l.result(l.between(1, -1))
 	good, bad := read(t, first), filepath.Join(t.TempDir(), "bad")
 	for at := len(resultHeading); at < len(good); at += len(good) / 50 {
@@ -265,7 +259,7 @@ func TestAJoinFindsADoctoredResult(t *testing.T) {
 }
 
 func TestOnlyASealedCheckpointStartsAnAudit(t *testing.T) {
-	l, fork := newStretched(t, ledger.Protocol3, 1, false), newStretched(t, ledger.Protocol3, 2, false)
+	l, fork := newStretched(t, ledger.LatestProtocol, 1, false), newStretched(t, ledger.LatestProtocol, 2, false)
 	o, good := l.between(3, 4), read(t, l.bounds[3])
 	o.From, o.State = filepath.Join(t.TempDir(), "bad"), t.TempDir()
 	bad := []string{read(t, fork.bounds[3]), good + "x"}

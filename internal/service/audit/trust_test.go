@@ -35,7 +35,7 @@ func TestAnAuditThatHearsOnlyTheThiefIsNotDeceived(t *testing.T) {
 					o := anchored(s, source)
 					o.Until = until
 					_ = mustFail(t, o)
-					o.Trust = proof.Trust{Roster: s.Network.Roster, AsOf: time.Now().Add(-ledger.DefaultTrustPeriod - time.Second)}
+					o.Trust = proof.Trust{Roster: s.Network.Roster, AsOf: time.Now().Add(-s.Network.Genesis.Trusted() - time.Second)}
 					if err := mustFail(t, o); !errors.Is(err, proof.ErrExpired) {
 						t.Errorf("%s, from an old genesis: %v", source, err)
 					}
@@ -67,13 +67,14 @@ func TestAnOldExportIsAuditedFromARecentAnchor(t *testing.T) {
 
 func TestAnAuditsStateKeepsItsTrust(t *testing.T) {
 	t.Parallel()
-	s, _ := payments(1, 10)
+	s := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) { g.TrustPeriod = ledger.DefaultTrustPeriod }}).Sealer()
+	s.Seal(s.Traffic(1).Transfers(1, 5)...)
 	o := auditOf(s, networkOf(t, s, s.Blocks))
 	o.State = t.TempDir()
 	mustAudit(t, o)
 	o.Trust = proof.Trust{}
 	mustAudit(t, o)
 	if o.State = t.TempDir(); !errors.Is(mustFail(t, o), proof.ErrExpired) {
-		t.Error("an undated genesis was enough")
+		t.Error("an old genesis was enough")
 	}
 }

@@ -21,15 +21,7 @@ import (
 // rekeyed returns a log whose vote keys have all been replaced, and a longer one that the old keys have sealed. Validator 0 serves that.
 func rekeyed(t *testing.T) (*amended, *testnet.Sealer) {
 	a := newAmended(t)
-	change := &ledger.Amendment{}
-	for id, v := range a.Network.Genesis.Validators {
-		fresh, _, _ := a.Network.Validator(100 + id)
-		v.VoteKey, v.Possession = fresh.VoteKey, fresh.Possession
-		change.Validators = append(change.Validators, ledger.Change{ID: ledger.ValidatorID(id), Validator: v})
-	}
-	a.Seal(a.Writer(0).Bundle(a.Network.Approve(a.State.Roster(), ledger.KeyOf(3), change)))
-	a.EndEpoch()
-	a.EndEpoch()
+	a.Enact(a.Writer(0), testnet.Handovers(a.State.Roster(), a.Network.NewVoteKeys(a.State.Roster(), 100))...)
 	a.Seal()
 	forged := testnet.New(a.shape).Sealer()
 	forged.Seal(forged.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:2", 500)))

@@ -15,8 +15,8 @@ import (
 )
 
 func TestASwitchNeedsQuorumsWithSlack(t *testing.T) {
-	roster := testnet.New(testnet.Shape{Size: 7, Reserves: 4, BLS: true}).Roster
-	review := must(must(Propose(roster, Changes{Protocol: ledger.Protocol4})).Review(roster.Genesis))
+	roster := testnet.New(testnet.Shape{Size: 7, Reserves: 4, BLS: true, Protocol: ledger.LatestProtocol - 1}).Roster
+	review := must(must(Propose(roster, Changes{Protocol: ledger.LatestProtocol})).Review(roster.Genesis))
 	// A word for each committee, and one for the reserves: n is a new program, o an old one, and - is silence.
 	for programs, lacking := range map[string]string{
 		"nnnnnnn nnnnnnn nnnn": "",
@@ -27,7 +27,7 @@ func TestASwitchNeedsQuorumsWithSlack(t *testing.T) {
 	} {
 		var present []client.Presence
 		for id, letter := range strings.ReplaceAll(programs, " ", "") {
-			if latest, ok := map[rune]ledger.Protocol{'o': 3, 'n': 4}[letter]; ok {
+			if latest, ok := map[rune]ledger.Protocol{'o': roster.Protocol, 'n': ledger.LatestProtocol}[letter]; ok {
 				present = append(present, client.Presence{Validator: ledger.ValidatorID(id), LatestProtocol: latest, Committee: []int{0, 1, -1}[id/7]})
 			}
 		}
@@ -39,7 +39,7 @@ func TestASwitchNeedsQuorumsWithSlack(t *testing.T) {
 }
 
 func TestNobodyProposesWhatTheProtocolLacks(t *testing.T) {
-	roster := testnet.New(testnet.Shape{BLS: true}).Roster
+	roster := testnet.New(testnet.Shape{BLS: true, Protocol: ledger.Protocol3}).Roster
 	operator := generator(roster.Network)(Folder(t.TempDir()), Operator, "new", "")
 	for reason, changes := range map[string]Changes{
 		"too old":            {Protocol: ledger.LatestProtocol + 1},

@@ -41,7 +41,6 @@ func TestARebuiltHistoryAnswersOnlyOnceItHasAllThatItHad(t *testing.T) {
 
 func TestTheEndsOfHoldsAndNoticesOutlastTheHorizonOrAreCalledUnknown(t *testing.T) {
 	f := newFixture(100, 1)
-	f.sealer.Switch(ledger.Protocol4)
 	hold, notice, other := testnet.Transfer(0, "1:1", "0:1", 1), testnet.Transfer(1<<40, "1:1", "0:1", 0), testnet.Transfer(0, "1:2", "0:1", 0)
 	hold.Key, hold.HoldUntil = ledger.DatedKey(testnet.Start, hold.Key), testnet.Start.Add(time.Hour).UnixNano()
 	notice.Memo, notice.Reference, other.Reference = "why", "recall", "recall"

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOlderProgramsCannotLockAFolderThatHasSwitchedToProtocol5(t *testing.T) {
-	f, dir := newFixture(10, 1), t.TempDir()
+	f, dir := newFixtureUnder(ledger.Protocol3, 10, 1), t.TempDir()
 	for _, protocol := range []ledger.Protocol{ledger.Protocol4, ledger.Protocol5} {
 		f.sealer.Switch(protocol)
 		f.sealer.Seal()

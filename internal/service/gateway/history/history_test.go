@@ -31,7 +31,11 @@ type fixture struct {
 }
 
 func newFixture(accounts uint32, seed uint64) *fixture {
-	f := &fixture{Network: testnet.New(testnet.Shape{Accounts: accounts}), random: rand.New(rand.NewPCG(seed, 0))}
+	return newFixtureUnder(ledger.LatestProtocol, accounts, seed)
+}
+
+func newFixtureUnder(protocol ledger.Protocol, accounts uint32, seed uint64) *fixture {
+	f := &fixture{Network: testnet.New(testnet.Shape{Accounts: accounts, Protocol: protocol}), random: rand.New(rand.NewPCG(seed, 0))}
 	f.sealer = f.Sealer()
 	f.writers = []*testnet.Writer{f.sealer.Writer(0), f.sealer.Writer(1), f.sealer.Writer(ledger.Authority)}
 	return f

@@ -177,7 +177,7 @@ func TestTheIndexIsMadeAgainWithoutTheLog(t *testing.T) {
 
 // The folder was written by the first release, from the same blocks. Its segments have indexes of their own.
 func TestAHistoryOfTheFirstReleaseOpensWholeWhereverItsIndexingIsCutShort(t *testing.T) {
-	f, dir := newFixture(40, 1), t.TempDir()
+	f, dir := newFixtureUnder(ledger.Protocol3, 40, 1), t.TempDir()
 	for range 14 {
 		f.seal(40, 60)
 	}
