@@ -4,62 +4,147 @@ package gateway_test
 
 import (
 	"fmt"
-	"slices"
+	"net/http"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
-	"github.com/tidewater-ledger/tidewater/test/e2e"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The older gateway's directory lacks a bank that the newer one's has.
-func TestAGatewayOfThePreviousReleaseKeepsToTheSameVerdicts(t *testing.T) {
-	t.Parallel()
-	program := e2e.Released(t, e2e.Previous)
-	b := startBanks(t, "--protocol=5")
-	previous := b.Gateways[0]
-	previous.Command = slices.Concat([]string{program}, previous.Command[1:])
-	old := callerOf(b.another(t, &previous, "--standby", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\n")))
-	newer := callerOf(b.another(t, &b.Gateways[0], "--standby", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n")))
-	awaitPath(t, old, "/readyz")
-	awaitPath(t, newer, "/readyz")
-	gets := func(what string, c *api.Caller, message string, statuses ...string) {
-		t.Helper()
-		for _, status := range statuses {
-			want(t, what, b.send(t, c, message).statuses(), strings.TrimSpace(strings.Repeat(status+" ", strings.Count(message, "<PmtId>"))))
+const dinars = "--currency=TND:3 --time-limit=90s"
+
+// newIdentifier is in the advice that only a spent identifier gets.
+const newIdentifier = "Give only the corrected transaction a new "
+
+func (d document) advises(identifier string) bool {
+	return strings.Contains(string(d), newIdentifier+identifier)
+}
+
+// logEnd logs a transfer of a gateway's own, and returns its position.
+func logEnd(t *testing.T, c *api.Caller) uint64 {
+	own := fmt.Sprint(read[api.Health](t, c, "/v1/status").Processor)
+	marker := transfer(0, own+":8", own+":9", 1)
+	marker.Key = ledger.Key(uuid.New())
+	return pay(t, c, marker)[0].Position
+}
+
+// localFile returns a pain.001 of two rows whose time has no zone, and a copy whose header gives that.
+func localFile(t *testing.T, changes ...string) (faulty, sound string) {
+	faulty = regexp.MustCompile("<Dt>.*</Dt>").ReplaceAllString(sample(t, "pain.001", changes...), tag("DtTm", "1999-03-02T09:00:00"))
+	return faulty, regexp.MustCompile("<CreDtTm>[^<]*").ReplaceAllString(faulty, "<CreDtTm>1999-03-02T09:00:00+01:00")
+}
+
+// To a gateway, a copy that a proxy or a pause has delayed is one that is sent after the rejection.
+func TestNoDelayedCopyTakesEffectAfterARejection(t *testing.T) {
+	for _, protocol := range []string{"5", "6"} {
+		t.Run("protocol "+protocol, func(t *testing.T) { simulate(t, dinars+" --protocol="+protocol, testDelayedCopies) })
+	}
+}
+
+func testDelayedCopies(t *testing.T, n simulated) {
+	b := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}
+	payers, payees := []*api.Caller{b.payer, n.standby(t, 0, 0)}, []*api.Caller{b.payee, n.standby(t, 1, 0)}
+	file := func(name, own string) string {
+		return sample(t, "pain.001", "SUPPLIERS", name, "2026-03-02", "1999-03-02", "001.001.09", "001.001.16", "</Amt>", "</Amt>"+own)
+	}
+	local, zoned := localFile(t)
+	plain, charged, caredFor := file("A", ""), file("B", tag("ChrgBr", "SLEV")), file("C", tag("UltmtCdtr", tag("PstlAdr", tag("CareOf", "Eve"))))
+	payment := pacs008(credit(1, tag("TxId", "T-1")+tag("UETR", uuid.NewString()), "1", ""))
+	paid := tag("OrgnlClrSysRef", pay(t, b.payer, transfer(100, "0:4", "1:4", 1000))[0].Position)
+	back, recall := pacs004("R-1", paid, "1"), sample(t, "camt.056", tag("OrgnlUETR", routedUETR), paid)
+	for _, c := range []struct {
+		gateways                            []*api.Caller
+		sound, from, to, rejection, namedBy string
+	}{
+		{payers, zoned, zoned, local, "RJCT DT01 RJCT DT01", "InstrId or EndToEndId"},
+		{payers, plain, "</DbtrAcct>", "<Ccy>USD</Ccy></DbtrAcct>", "RJCT AM03 RJCT AM03", "InstrId or EndToEndId"},
+		{payers, charged, "</DbtrAgt>", "</DbtrAgt>" + tag("ChrgBr", "DEBT"), "RJCT FF01 RJCT FF01", "InstrId or EndToEndId"},
+		{payers, caredFor, "001.001.16", "001.001.09", "RJCT FF01 RJCT FF01", "InstrId or EndToEndId"},
+		{payers, payment, "TND", "USD", "RJCT AM03", "UETR and TxId"},
+		{payers, recall, "</TxInf>", "<SplmtryData/></TxInf>", "RJCT FF01", "CxlId"},
+		{payees, back, "</GrpHdr>", "</GrpHdr>" + tag("OrgnlGrpInf", group("camt.056.001.08", "")), "RJCT FF01", "RtrId"},
+	} {
+		faulty := strings.Replace(c.sound, c.from, c.to, 1)
+		want(t, "the faulty message", b.send(t, c.gateways[0], faulty).statuses(), c.rejection)
+		before := logEnd(t, c.gateways[0])
+		for i, message := range []string{c.sound, c.sound, faulty, faulty, c.sound, c.sound} {
+			report := b.send(t, c.gateways[i%2], message)
+			want(t, string(report), fmt.Sprint(report.statuses(), " ", report.advises(c.namedBy)), c.rejection+" true")
 		}
+		want(t, "what those have logged", logEnd(t, c.gateways[0])-before-1, 0)
 	}
-
-	faulty, sound := localFile(t, "SUPPLIERS", "NEWER")
-	gets("a faulty file at the newer gateway", newer, faulty, "RJCT DT01")
-	gets("delayed copies at the older", old, sound, "RJCT AM05", "RJCT AM05")
-	gets("the faulty one there", old, faulty, "RJCT DT01")
-	payment := pacs008(credit(1, tag("UETR", uuid.NewString()), "1", ""))
-	gets("a faulty payment at the newer", newer, strings.Replace(payment, "TND", "USD", 1), "RJCT AM03")
-	gets("its delayed copy at the older", old, payment, "RJCT AM05")
-
-	faulty, sound = localFile(t, "SUPPLIERS", "OLDER")
-	gets("a faulty file at the older", old, faulty, "RJCT DT01")
-	gets("delayed copies at the newer", newer, sound, "RJCT NARR", "RJCT NARR")
-	gets("the faulty one there", newer, faulty, "RJCT DT01")
-	gets("delayed copies at the older, after that", old, sound, "RJCT AM05", "RJCT AM05")
-
-	routed := sample(t, "pacs.008.routed")
-	gets("a payment to a bank that the older does not list", old, routed, "RJCT AC01")
-	gets("its copy at the newer", newer, routed, "RJCT AC01")
-	b.begin(t, newer, strings.Replace(routed, "Order 52", "Order 53", 1)) // as that release has promised
-	report := b.send(t, newer, routed)
-	want(t, "once its correction is logged", fmt.Sprint(report.statuses(), " ", report.advises("")), "RJCT AC01 false")
-
-	faulty, sound = localFile(t, "SUPPLIERS", "PAID", "1:85", "1:87", "1:86", "1:87")
-	gets("another faulty file at the older", old, faulty, "RJCT DT01")
-	gets("its correction there", old, sound, "PDNG NARR", "ACSC")
-	gets("that at the newer", newer, sound, "ACSC")
-	gets("the faulty one at the newer", newer, faulty, "ACSC")
-	end := logEnd(t, newer)
-	for account, gain := range map[string]int64{"1:1": 0, "1:85": 0, "1:86": 0, "1:87": 42500} {
-		want(t, account, read[api.Balance](t, b.payee, "/v1/accounts/%s?min_position=%d", account, end).Balance-opening, gain)
+	for names, status := range map[string]string{
+		tag("OrgnlTxId", "T-1"): "RJCT AM03", tag("OrgnlUETR", document(payment).all("UETR")) + tag("OrgnlEndToEndId", "E-1"): "RJCT AM03",
+	} {
+		want(t, "an inquiry", b.send(t, payers[1], pacs028(t, names)).statuses(), status)
 	}
+	want(t, "the payment with only a new UETR", b.send(t, b.payer, pacs008(credit(1, tag("TxId", "T-1")+tag("UETR", uuid.NewString()), "1", ""))).statuses(), "RJCT AM03")
+	want(t, "the balances", b.balances(t, 1)+", "+b.balances(t, 4)+", "+b.balances(t, 85), "0 0, -1000 1000, 0 0")
+	want(t, "the return under a new identifier", b.send(t, b.payee, pacs004("R-2", paid, "1")).statuses(), "ACSC")
+}
+
+func TestTheAdviceOfARejectionPaysNoRowTwice(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b, file := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, sample(t, "pain.001", "2026-03-02", "1999-03-02", "1:86", "1:85")
+		faulty := strings.Replace(file, "</RmtInf>", "</RmtInf><SplmtryData/>", 1)
+		want(t, "the file", b.send(t, b.payer, faulty).statuses(), "RJCT FF01 ACSC")
+		want(t, "corrected in place", b.send(t, b.payer, file).statuses(), "RJCT FF01 ACSC")
+		file = strings.Replace(file, "Invoice 31", "Invoice 31a", 1)
+		want(t, "corrected as advised", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+		for _, change := range [][2]string{{"<Dt>1999", "<Dt>2099"}, {"</Amt>", "</Amt><Novel/>"}, {"TND", "USD"}} {
+			report := b.send(t, b.payer, strings.ReplaceAll(file, change[0], change[1]))
+			want(t, "paid rows with "+change[1], fmt.Sprint(report.statuses(), " ", report.advises("")), "RJCT AM05 RJCT AM05 false")
+		}
+		want(t, "the balances", b.balances(t, 85), "-42500 42500")
+	})
+}
+
+func TestWhatIsTurnedAwayOrComesEarlySpendsNoIdentifier(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b := &banks{payer: n.ready(t, 0, gateway.Config{MaxPending: 10}).Caller, payee: n.plain(t, 1)}
+		post := func(query, message string) int {
+			response, _ := send(t, b.payer, "POST", messages+query, strings.NewReader(message))
+			return response.StatusCode
+		}
+		uetr := uuid.NewString()
+		sound := credit(1, tag("UETR", uetr), "1", "")
+		faulty := strings.Replace(sound, "TND", "USD", 1)
+		want(t, "under a faulty header", post("", strings.Replace(pacs008(faulty), "</GrpHdr>", "<Novel/></GrpHdr>", 1)), http.StatusBadRequest)
+		want(t, "only asked about", post("?only_logged=true", pacs008(faulty)), http.StatusOK)
+
+		n.stopValidators()
+		var filling []api.Transfer
+		for key := range uint64(10) {
+			filling = append(filling, transfer(key+1, "0:2", "1:2", 1))
+		}
+		must(t, b.payer.Post(t.Context(), "/v1/transfers?wait=0s", api.Transfers{Transfers: filling}, new(api.Results)))
+		want(t, "at a gateway that is full", post("?wait=0s", pacs008(faulty)), http.StatusTooManyRequests)
+		want(t, "beside a sound one", post("?wait=0s", pacs008(faulty, credit(3, "", "1", ""))), http.StatusTooManyRequests)
+		for _, v := range n.Validators {
+			v.Start()
+		}
+		awaitPath(t, b.payer, "/v1/transfers/10?wait=1m")
+		time.Sleep(time.Minute)
+
+		back := pacs004("R-1", tag("OrgnlUETR", uetr), "1")
+		want(t, "a return before its payment", b.send(t, b.payee, back).statuses(), "PDNG AG09")
+		want(t, "one by position", b.send(t, b.payee, pacs004("R-1", tag("OrgnlClrSysRef", 1<<40), "1")).statuses(), "PDNG AG09")
+		want(t, "an answer before its payment", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "PDNG AG09")
+		b.begin(t, b.payer, pacs008(sound))
+		want(t, "the return before the acceptance", b.send(t, b.payee, back).statuses(), "PDNG NARR")
+		before := logEnd(t, b.payee)
+		for _, said := range []string{tag("OrgnlNbOfTxs", 7), tag("GrpSts", "RJCT")} {
+			answer := strings.Replace(pacs002(uetr, "ACSP", ""), "</GrpHdr>", "</GrpHdr>"+tag("OrgnlGrpInfAndSts", group("pacs.008.001.08", said)), 1)
+			want(t, "a faulty answer", b.send(t, b.payee, answer).statuses(), "PDNG FF01")
+		}
+		want(t, "what those have logged", logEnd(t, b.payee)-before-1, 0)
+		want(t, "the sound answer", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
+		want(t, "the return", b.send(t, b.payee, back).statuses(), "ACSC")
+	})
 }
