@@ -12,7 +12,7 @@ import (
 // A memo is logged as memoMark, its sender's public memo key, and the encrypted text. See docs/formats.md.
 
 const (
-	memoMark = ledger.MemoMark
+	memoMark = "\xf7TM\x01" // no text in UTF-8 begins so
 	memoHead = len(memoMark) + len(keys.MemoPublic{})
 	// MemoOverhead is how many bytes encryption adds to a memo. They count towards ledger.MaxMemo, which also bounds a chain's memos together.
 	MemoOverhead = memoHead + keys.MemoOverhead

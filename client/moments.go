@@ -44,7 +44,7 @@ func (bs *blocks) timeOf(position uint64) (at int64, known bool) {
 }
 
 // TimeOf returns when a position was logged, whoever's it is. That tells whether a record from elsewhere is of this log.
-// Its errors are those of ReceiptAt, but for ErrForeignEntry. A recent position needs no validator.
+// Its errors are those of ReceiptAt, but for ErrForeignEntry and ErrSendersReceipt. A recent position needs no validator.
 func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error) {
 	if at, known := c.blocks.timeOf(position); known {
 		return time.Unix(0, at), nil
@@ -53,6 +53,8 @@ func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error)
 	switch reply, err := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }); {
 	case errors.Is(err, ErrForeignEntry):
 		return time.Unix(0, reply.Foreign.Time), nil
+	case errors.Is(err, ErrSendersReceipt):
+		return time.Unix(0, reply.Update.Header.Time), nil
 	case err != nil:
 		return time.Time{}, err
 	default:

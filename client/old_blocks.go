@@ -110,6 +110,8 @@ func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proo
 		}
 		if c.past.foreign.has(position) {
 			return nil, nil, ErrForeignEntry
+		} else if c.past.isWithheld(position) {
+			return nil, nil, ErrSendersReceipt
 		}
 		q, own := c.questions.begin(position, line, waits < maxWaits)
 		if own {
@@ -129,6 +131,8 @@ func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Rece
 	reply, err := c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, q.position, q.line) })
 	if errors.Is(err, ErrForeignEntry) {
 		c.past.foreign.add(reply.Foreign)
+	} else if errors.Is(err, ErrSendersReceipt) {
+		c.past.keepWithheld(reply.Update, c.options.Processor, q.position)
 	} else if errors.Is(err, ErrGone) {
 		c.questions.noteGone()
 	}

@@ -45,6 +45,7 @@ func (s *shelf) put(l *ledger.Logged, room int) {
 type past struct {
 	mu                sync.Mutex
 	asked, neighbours shelf
+	withheld          shelf // the entries whose receipts only their senders get
 	fetches           []*fetch
 	alone             bool // the last fetch brought no neighbours: its protocol shows none, or its block is gone
 
@@ -59,7 +60,7 @@ type fetch struct {
 }
 
 func (p *past) get(position uint64) *ledger.Logged {
-	for _, kept := range [...]map[uint64]*ledger.Logged{p.asked.recent, p.asked.older, p.neighbours.recent, p.neighbours.older} {
+	for _, kept := range [...]map[uint64]*ledger.Logged{p.asked.recent, p.asked.older, p.neighbours.recent, p.neighbours.older, p.withheld.recent, p.withheld.older} {
 		if l := kept[position]; l != nil {
 			p.asked.put(l, askedBytes)
 			return l
@@ -78,22 +79,45 @@ func (p *past) near(position uint64) *fetch {
 	return nil
 }
 
+// plain returns what a receipt states of an entry, without a Body or a Balance.
+func plain(l ledger.Logged, sender ledger.ProcessorID) *ledger.Logged {
+	if !l.EndsHold() {
+		l.Hold = ledger.Hold{}
+	}
+	l.Body = nil
+	return &ledger.Logged{Entry: l.Entry, Processor: sender, Position: l.Position, Time: l.Time, Outcome: l.Outcome, Hold: l.Hold}
+}
+
+// keepWithheld takes the verified update that has come in place of a position's receipt. It takes mu.
+func (p *past) keepWithheld(u *proof.Update, self ledger.ProcessorID, position uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	u.EachWithCredits(func(l *ledger.Logged) {
+		if u.Header.Withholds(l, self) {
+			kept := plain(*l, l.Processor)
+			if p.withheld.put(kept, neighbourBytes); l.Position == position {
+				p.asked.put(kept, askedBytes)
+			}
+		}
+	})
+}
+
+// isWithheld takes mu.
+func (p *past) isWithheld(position uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.withheld.recent[position] != nil || p.withheld.older[position] != nil
+}
+
 // keep takes a verified receipt, which under protocol 3 proves its whole run and the results of its whole bundle. It returns the receipt's own entry.
 func (p *past) keep(r *proof.Receipt) ledger.Logged {
-	plain := func(l ledger.Logged) *ledger.Logged {
-		if !l.EndsHold() {
-			l.Hold = ledger.Hold{}
-		}
-		l.Body = nil
-		return &ledger.Logged{Entry: l.Entry, Processor: r.Processor(), Position: l.Position, Time: l.Time, Outcome: l.Outcome, Hold: l.Hold}
-	}
-	own := plain(ledger.Logged{Entry: r.Entry, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Hold: r.Hold})
+	own := plain(ledger.Logged{Entry: r.Entry, Position: r.Position, Time: r.Time, Outcome: r.Outcome, Hold: r.Hold}, r.Processor())
 	p.asked.put(own, askedBytes)
 	p.alone = r.Proof.Leaf != nil
 	if e := &r.Proof; e.Run != nil {
 		start := (r.Position - e.Result.First) / ledger.RunLength * ledger.RunLength
 		e.Result.EachFrom(uint16(start), e.Header.Time, r.Processor(), e.Run, func(l *ledger.Logged) {
-			p.neighbours.put(plain(*l), neighbourBytes)
+			p.neighbours.put(plain(*l, r.Processor()), neighbourBytes)
 		})
 	}
 	return *own
@@ -109,8 +133,9 @@ func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) 
 	return entry, false
 }
 
-// EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt. If it must
-// ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 96 MiB of such entries.
+// EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt, but for
+// ErrSendersReceipt. If it must
+// ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 112 MiB of such entries.
 func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
 	began := time.Now()
 	for range 3 { // a fetch on either side may turn out to be of another run
@@ -172,6 +197,11 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 
 func (c *Client) fetchEntry(ctx context.Context, position uint64) (ledger.Logged, error) {
 	receipt, err := c.ReceiptAt(ctx, position)
+	for ; errors.Is(err, ErrSendersReceipt); receipt, err = c.ReceiptAt(ctx, position) {
+		if l, found := c.EntryAtHand(position); found { // or others have displaced it already
+			return l, nil
+		}
+	}
 	if err != nil {
 		return ledger.Logged{}, err
 	}

@@ -39,7 +39,7 @@ func (c *Client) Accept(ctx context.Context, key ledger.Key, hold uint64) (Resul
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Accept, Key: key, Resolves: hold})
 }
 
-// AcceptPart pays out only an amount of the hold, and gives the rest back to its payer. It needs protocol 4. If the hold
+// AcceptPart pays out only an amount of the hold, and gives the rest back to its payer. If the hold
 // has less, the outcome is Invalid, and the hold stays open.
 func (c *Client) AcceptPart(ctx context.Context, key ledger.Key, hold uint64, amount int64) (Result, error) {
 	if amount <= 0 {

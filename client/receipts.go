@@ -51,7 +51,7 @@ func (c *Client) ReceiptsOf(ctx context.Context, results []Result) ([]proof.Prov
 // ReceiptsAt returns the verified receipts of positions to which the processor is party, in order. With an error, some are zero.
 //
 // Recent receipts need no validator. For older ones, the client fetches the processor's part of each block once. It gets payments
-// to the processor as they are made only if it has a Feed or reads Accounts, and under protocol 3 must ask for each of their receipts.
+// to the processor as they are made only if it has a Feed or reads Accounts. Those of protocol 3 give ErrSendersReceipt.
 func (c *Client) ReceiptsAt(ctx context.Context, positions ...uint64) ([]proof.Proved, error) {
 	wanted := make([]wantedReceipt, len(positions))
 	for i, position := range positions {

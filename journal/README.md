@@ -122,6 +122,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [What surrounds a process](ordinary-deployments.md): logs that never block, rival DNS look-ups, mounted secrets, renewed certificates and proxies.
 - [Backups and manifests](backups-and-manifests.md): copy a running folder, and mark it when it is restored; one StatefulSet for each key.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
+- [Protocols 3 and 4 only replay and switch](old-protocols-only-replay.md): clients log only amendments there, and a first start turns older programs away.
 
 ## Speed
 

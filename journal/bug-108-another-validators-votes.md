@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
+*What remained is closed as [a later entry](old-protocols-only-replay.md) says.*
+
 **How it showed.** It was known from the fixes of W3a and D1f. On four real validators of 2e56cfb, one's `log/` was copied over another's in a blackout. That one started with `journal_intact=true`.
 Given a neighbour's folder without the file `validator`, it took the folder, and so spoilt the owner's journal.
 

@@ -1,6 +1,6 @@
 # 109: the switch to protocol 4 made archives drop whole blocks
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [old protocols only replay](old-protocols-only-replay.md).
 
 **How it showed.** It was known, and the guide to upgrading warned of it. An archive needs no setting under protocol 3. After the switch it dropped coded blocks after a day, as any other validator does.
 

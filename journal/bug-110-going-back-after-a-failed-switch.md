@@ -1,6 +1,6 @@
 # 110: going back to c7b185c after a failed switch deleted blocks
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [old protocols only replay](old-protocols-only-replay.md).
 
 **How it showed.** It was known from the work on switches. A model that checked every promise showed the gateway's part.
 

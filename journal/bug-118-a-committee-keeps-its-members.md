@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
+*Protocols 3 and 4 now take no payments, as [a later entry](old-protocols-only-replay.md) says.*
+
 **How it showed.** A model that checked the promises saw it at 4 × 4, once two of five operators had four validators each.
 
 **Cause.** Validators moved only within the columns that were due, and there every move could put an operator over its share.

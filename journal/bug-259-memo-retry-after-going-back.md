@@ -1,6 +1,6 @@
 # Under c7b185c, the retry of a paid transfer with a memo is a conflict
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [old protocols only replay](old-protocols-only-replay.md).
 
 **Found by** a model that followed leads, after going back from e0575b3.
 

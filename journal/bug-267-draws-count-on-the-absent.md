@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
+*Protocols 3 and 4 now take no payments, as [a later entry](old-protocols-only-replay.md) says.*
+
 **How it showed.** A model that tested agreement killed two reserves of a fleet of seven. Draws seated both, and nothing was paid for three epochs. Joiners that had not started did the same.
 In the simulator, a draw just after many deaths stalled a committee for epochs (126).
 

@@ -1,6 +1,6 @@
 # 544: a backup that had rejoined under e0575b3 was doubted at the next upgrade
 
-Date: 2027-01-09. Commit: fc5dc35. Status: current.
+Date: 2027-01-09. Commit: fc5dc35. Status: superseded by [old protocols only replay](old-protocols-only-replay.md).
 
 **Found by** a model that tested the operator's tools. After a whole stop, the log then stayed stopped.
 

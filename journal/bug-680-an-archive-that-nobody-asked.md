@@ -1,6 +1,6 @@
 # 680: an archive that nobody had asked dropped its blocks after the switch
 
-Date: 2027-01-09. Commit: d79a3ef. Status: current.
+Date: 2027-01-09. Commit: d79a3ef. Status: superseded by [old protocols only replay](old-protocols-only-replay.md).
 
 **Found by** a model that read the fix of [bug 109](bug-109-archives-dropped-blocks-after-the-switch.md).
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -172,7 +173,7 @@ func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
 	}
 	files, err := os.ReadDir(intact)
 	must(t, err)
-	for _, file := range files {
+	for _, file := range slices.DeleteFunc(files, os.DirEntry.IsDir) {
 		for _, damage := range damages {
 			dir := t.TempDir()
 			must(t, os.CopyFS(dir, os.DirFS(intact)))

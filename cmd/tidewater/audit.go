@@ -29,7 +29,7 @@ type auditCommand struct {
 	KeyFile   string                        `group:"What to audit" placeholder:"FILE" help:"An auditor's key. Validators do not give the whole log to a processor's."`
 	Validator []ledger.ValidatorID          `group:"What to audit" placeholder:"ID" help:"Read this validator's log only; with several, compare them (default: whoever has the blocks)."`
 	Address   map[ledger.ValidatorID]string `group:"What to audit" placeholder:"ID=HOST:PORT" mapsep:"," help:"Reach a validator at another address than the roster's."`
-	Anchor    string                        `group:"What to audit" aliases:"roster" nonempty:"" placeholder:"FILE" help:"A recent anchor that you trust, besides the one beside genesis."`
+	Anchor    string                        `group:"What to audit" nonempty:"" placeholder:"FILE" help:"A recent anchor that you trust, besides the one beside genesis."`
 	LogHash   *canon.Hash                   `group:"What to audit" placeholder:"HASH" help:"The true log's hash where this audit ends. It takes the place of an anchor, and confirms a file that a former fleet sealed."`
 	File      []string                      `group:"What to audit" placeholder:"RAW" sep:"none" help:"Read an exported --raw file, offline; with --validator, compare the two."`
 

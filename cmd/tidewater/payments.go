@@ -287,7 +287,7 @@ func (c *rotateKeyCommand) Run(ctx context.Context, out *output) error {
 			text += fmt.Sprintf("\nthe new memo key is %x; the old key file reads no memo that is sent from now on", result.MemoKey[:])
 		} else {
 			text += "\nthe memo key stays, as in every rotation begun under protocol 3, so the old key file still reads new memos\n" +
-				"to replace it, rotate again once the network has protocol 4, or have an amendment replace the processor's key"
+				"to replace it, rotate again"
 		}
 	}
 	return out.printSubmitted(result, text, c.retry(), failure)

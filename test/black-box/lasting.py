@@ -1,4 +1,4 @@
-"""Coded history, an upgrade from c7b185c, and the seal's leaders."""
+"""Coded history, an upgrade from 537f0ad, and the seal's leaders."""
 import glob
 import hashlib
 import json
@@ -188,7 +188,7 @@ def coded_power(r):
 
 @scenario(epoch="4s", shape="4x4", rate=1000, old=True)
 def upgrade(r):
-    """By docs/upgrading.md, on a ledger that nine of sixteen have pruned."""
+    """By docs/upgrading.md, on a ledger of protocol 3 that nine of sixteen have pruned. The old program switches it to 5."""
     s, net, r.archives = Keeper(r), r.net, r.all[:7]
     Wider(r)
 
@@ -217,6 +217,8 @@ def upgrade(r):
     keys = [items[0]["key"] for op, items in s.c.sent[1][:40] if op == "transfers"]
     receipts = lambda: [answer for key in keys for status, answer in [s.c.call(s.c.writer[1], "receipt", f"/v1/transfers/{key}/receipt", wait=10)] if status == 200]
     issued, stale = receipts(), [r.all[6], r.all[15]]
+    with r.fault("the old program switches to protocol 5", "O7", "B2"):
+        s.enact("--protocol", "5")
     with r.fault("to the new program", "O4", "B2", within=20):
         each(stale, Process.kill)
         each(stale, Process.backup)
@@ -232,23 +234,23 @@ def upgrade(r):
     r.clients.spawn(s.pay_with_receipts)
     with r.fault("a switch while three are down is refused", "O1"):
         each(r.all[8:11], Process.kill)
-        position, why = s.amend("--protocol", "4")
+        position, why = s.amend("--protocol", "6")
         s.claim("U3", not position and why[0] == "submit", f"it is refused: {why}")
     with r.fault("a switch, with the seal's leader dead, a blackout before it is in force, and two asleep", "O7", "B2"):
-        s.enact("--protocol", "4", wait=False)
+        s.enact("--protocol", "6", wait=False)
         away = seal_order(s)[:3]
         power_cut(r)
         each([p for p in net.processes if p not in away], Process.start)
-        s.claim("U4", until(lambda: [x["protocol"] for x in net.seen.values()] == [4] * 13, 60), "the switch comes into force")
-    s.claim("U4", all(x["protocol"] == 4 for x in net.seen.values()), "those who slept have switched")
+        s.claim("U4", until(lambda: [x["protocol"] for x in net.seen.values()] == [6] * 13, 60), "the switch comes into force")
+    s.claim("U4", all(x["protocol"] == 6 for x in net.seen.values()), "those who slept have switched")
     with r.fault("the old program is put back on folders that have switched", "O1"):
         for p in (r.all[0], r.all[9], s.c.of[0][1]):
             p.kill(signal.SIGTERM)
             before = files(p.data)
-            command = [r.args.old] + [x for x in p.command[1:] if not x.startswith("--set=retention")]
+            command = [r.args.old] + p.command[1:]
             done = subprocess.run(["timeout", "10", *command], capture_output=True, text=True, env=os.environ | p.env)
             lost = before.items() - files(p.data).items()
-            s.note(f"c7b185c on the folder of {p.name}: code {done.returncode}, {len(lost)} files changed or lost: {done.stderr[-200:]}")
+            s.note(f"537f0ad on the folder of {p.name}: code {done.returncode}, {len(lost)} files changed or lost: {done.stderr[-200:]}")
             if p in r.all:
                 s.claim("U5", done.returncode == 1 and not lost, f"{p.name} turns it away, and keeps its files")
     s.dropped()

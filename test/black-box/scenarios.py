@@ -21,7 +21,7 @@ ALL = {}
 
 def scenario(epoch="8s", bare=None, shape=None, rate=None, keep=None, old=False):
     """A bare scenario has no clients of ours, and gives its own flags for dev. One with a shape always has that, and that rate.
-    With keep, history is coded. With old, the previous release founds the network."""
+    With keep, history is coded. With old, the previous release founds the network, under protocol 3."""
     def register(f):
         ALL[f.__name__.replace("_", "-")] = (f, epoch, bare, shape, rate, keep, old)
     return register
@@ -533,6 +533,8 @@ def play(name, args, folder):
         flags |= {"--gateways": 0, "--opening-balance": 100000, **dict(zip(bare[::2], bare[1::2]))}
     if keep := keep or args.keep:
         flags["--keep"] = keep
+    if old:
+        flags["--protocol"] = 3
     record = Record(os.path.join(folder, "record.jsonl"))
     net = Network(args.old if old else args.binary, folder, record, [x for pair in flags.items() for x in pair])
     for v in net.validators if keep or old else []:

@@ -54,7 +54,7 @@ func vouchedFor(t *testing.T, genesis string) string {
 func TestAFormerFleetCannotForgeAReceiptOfItsOwnTime(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
-	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--known="+vector("rekeyed-all.json")
+	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--anchor="+vector("rekeyed-all.json")
 	honest, forged := vector("receipt-transfer.json"), vector("retired-own-time.json")
 	var claims struct {
 		Position uint64
@@ -80,7 +80,7 @@ func TestAFormerFleetCannotForgeAReceiptOfItsOwnTime(t *testing.T) {
 func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {
 	t.Parallel()
 	vector := func(name string) string { return filepath.Join(Root(), "docs", "vectors", name) }
-	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--known="+vector("receipt-amended.json")
+	genesis, known := "--genesis="+vouchedFor(t, vector("genesis.json")), "--anchor="+vector("receipt-amended.json")
 	for _, name := range []string{"retired-validators.json", "retired-operators.json"} {
 		Run(t, "verify", genesis, vector(name)).Must(t) // genesis alone cannot tell
 		if r := Run(t, "verify", genesis, known, vector(name)); r.Code != 1 || !strings.Contains(r.Stderr, "contradicts") {
@@ -90,7 +90,7 @@ func TestRetiredKeysCannotContradictAKnownReceipt(t *testing.T) {
 	for _, name := range []string{"receipt-transfer.json", "receipt-amended.json", "receipt-lapse.json"} {
 		Run(t, "verify", genesis, known, vector(name)).Must(t)
 	}
-	Run(t, "verify", genesis, "--known", vector("receipt-transfer.json"), vector("receipt-amended.json")).Must(t)
+	Run(t, "verify", genesis, "--anchor", vector("receipt-transfer.json"), vector("receipt-amended.json")).Must(t)
 }
 
 func TestVerifyAndAuditThePublishedVectors(t *testing.T) {

@@ -214,7 +214,7 @@ func linkDisk(from, to string) error {
 	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		if target := to + strings.TrimPrefix(path, from); err == nil && entry.IsDir() {
 			return os.Mkdir(target, 0o700)
-		} else if err == nil && entry.Name() != "lock" {
+		} else if err == nil && entry.Name() != "lock" && !strings.HasPrefix(entry.Name(), "0000000000-") { // under the protocol's mark, its votes would need an owner
 			return os.Link(path, target)
 		}
 		return err

@@ -8,7 +8,6 @@ package known
 
 import (
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -18,10 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-var (
-	heavy = flag.Bool("heavy", false, "also run the scripts that need minutes, or gigabytes")
-	old   = flag.String("c7b185c", "", "the absolute path of that commit's tidewater, which some scripts need")
-)
+var heavy = flag.Bool("heavy", false, "also run the scripts that need minutes, or gigabytes")
 
 func TestKnownIssues(t *testing.T) {
 	if exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "true").Run() != nil {
@@ -31,15 +27,10 @@ func TestKnownIssues(t *testing.T) {
 	if said, err := exec.Command("go", "build", "-C", e2e.Root(), "-o", programs+"/", "./cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	if *old != "" {
-		if err := os.Symlink(*old, filepath.Join(programs, "tidewater-c7b185c")); err != nil {
-			t.Fatal(err)
-		}
-	}
 	for _, script := range expected.Scripts {
 		t.Run(script.Name(), func(t *testing.T) {
-			if script.Heavy && !*heavy || script.Old && *old == "" {
-				t.Skip("it needs -heavy or -c7b185c")
+			if script.Heavy && !*heavy {
+				t.Skip("it needs -heavy")
 			}
 			t.Parallel()
 			run := exec.Command("unshare", "--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", `ip link set lo up && timeout -k 10 400 "$@"`, "-",

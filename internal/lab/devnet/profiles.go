@@ -37,8 +37,8 @@ func importProfiles(g *ledger.Genesis, profileBytes int, coded bool, owners []le
 	}
 	var disks []*store.Store
 	defer func() { err = errors.Join(err, each(len(disks), func(i int) error { return disks[i].Close() })) }()
-	for _, folder := range folders {
-		disk, err := store.Open(folder, store.Options{})
+	for i, folder := range folders {
+		disk, err := store.Open(folder, store.Options{Owner: &owners[i]})
 		if err != nil {
 			return err
 		}

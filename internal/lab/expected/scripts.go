@@ -10,8 +10,8 @@ import (
 type Script struct {
 	Bug  int    // its number among the README's known issues
 	Path string // under test/known/scripts
-	// Heavy ones need minutes or gigabytes, and Old ones the program of c7b185c. Those run only on request.
-	Heavy, Old bool
+	// Heavy ones need minutes or gigabytes, and run only on request.
+	Heavy bool
 }
 
 // Name is that of the script's subtest.
@@ -27,9 +27,7 @@ func init() {
 
 // Scripts is the list. A fix takes its script off it.
 var Scripts = []Script{
-	{Bug: 110, Path: "promises/known-110-old-gateway-on-a-switched-folder.py", Old: true},
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
-	{Bug: 133, Path: "promises/known-133-protocol-3-receipts.py"},
 	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }

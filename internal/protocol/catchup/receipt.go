@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// ServeReceipt answers a request from the block that has its position. A processor that is no party to the entry gets its own
+// ServeReceipt answers a request from the block that has its position. A processor that may not see all of the receipt gets its own
 // update for that block instead, after the tip of the block before. That proves the refusal, so nobody's word is needed for it.
 func ServeReceipt(disk Disk, from wire.Peer, m *wire.GetReceipt, block *proof.Prover, roster *ledger.Roster) (wire.Message, error) {
 	receipt, err := block.Receipt(m.Position, roster.Amendments)
@@ -14,7 +14,7 @@ func ServeReceipt(disk Disk, from wire.Peer, m *wire.GetReceipt, block *proof.Pr
 		return nil, err
 	}
 	processor := ledger.ProcessorID(from.ID)
-	if from.Role != wire.Processor || receipt.Concerns(processor) {
+	if from.Role != wire.Processor || receipt.MayGoTo(processor) {
 		return &wire.Receipt{Request: m.Request, Receipt: renewed(disk, receipt, roster)}, nil
 	}
 	var updates []*proof.Update

@@ -26,7 +26,6 @@ type pruner struct {
 	next    time.Time
 	settled uint64 // the oldest checkpoint's From, when an inquiry last allowed all that it could
 	below   uint64 // what has been allowed so far
-	told    uint64 // the oldest checkpoint's From, when the archives were last asked to no other end than telling them
 
 	oldest, target uint64 // of the inquiry under way
 	inquiries      []*inquiry
@@ -124,9 +123,7 @@ func (p *pruner) step(r *Replica, now time.Time) {
 		params := r.books.Roster.Genesis.Params
 		epoch := max(time.Duration(params.EpochRounds)*params.Round, r.config.Timing.Resume)
 		p.next = now.Add(epoch/2 + time.Duration(r.random.Int64N(int64(epoch)))) // so that the fleet does not ask at once
-		if p.begin(r); p.inquiries == nil {
-			p.tell(r)
-		}
+		p.begin(r)
 	}
 	r.wake(p.next)
 }
@@ -147,22 +144,6 @@ func (p *pruner) begin(r *Replica) {
 	p.oldest, p.target = held[0].First, r.keepFrom()
 	for _, archive := range r.config.Retention.Archives {
 		p.inquiries = append(p.inquiries, &inquiry{archive: archive, request: r.ask(archive, getHoldings)})
-	}
-}
-
-// tell asks what an inquiry would, and ignores the answers. Under protocol 3, only that lets an archive know that it is one, and
-// must keep its blocks whole once history is coded.
-func (p *pruner) tell(r *Replica) {
-	held := r.disk.Checkpoints()
-	if r.books.Roster.Protocol >= ledger.Protocol4 || len(held) == 0 || held[0].First == p.told || held[0].First == p.settled {
-		return
-	}
-	p.told = held[0].First
-	for _, archive := range r.config.Retention.Archives {
-		r.ask(archive, getHoldings)
-		for range Samples {
-			r.ask(archive, getBlock(1))
-		}
 	}
 }
 

@@ -253,12 +253,3 @@ func pastOf(t *testing.T, sealer *testnet.Sealer) *past {
 	}
 	return p
 }
-
-// Under protocol 3, that is how an archive learns that it must keep its blocks whole after the switch.
-func TestArchivesAreAskedAlthoughNothingCanBePrunedYet(t *testing.T) {
-	w := sealedOfOld().world(t, sealedOfOld().top(), catchup.Config{Retention: catchup.Retention{Archives: ids(1, 2, 3, 4, 5, 6), Keep: 72 * time.Hour}})
-	w.pass(time.Minute)
-	if holdings, samples := count[*wire.GetHoldings](w.asked), count[*wire.GetBlocks](w.asked); holdings != 6 || samples != 6*catchup.Samples || w.pruneBelow > 0 {
-		t.Errorf("it asked %d times for holdings and %d for samples, and pruned below %d", holdings, samples, w.pruneBelow)
-	}
-}

@@ -70,16 +70,6 @@ func TestAWriterTakesOverIfForwardingFails(t *testing.T) {
 	}
 }
 
-func TestNothingIsForwardedUnderProtocol3(t *testing.T) {
-	_, _, other := startPair(t, ledger.Protocol3)
-	other.commit(pay(1, 1))
-	for _, e := range other.sent {
-		if _, forward := e.Message.(*wire.Forward); forward {
-			t.Fatal("an older validator would not know that message")
-		}
-	}
-}
-
 func TestTheHolderChecksAForwardedCondition(t *testing.T) {
 	w, holder, other := startPair(t, ledger.LatestProtocol)
 	first, second := holder.submit(pay(1, 1)), other.submit(other.payUnless(2, 1))

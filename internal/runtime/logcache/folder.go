@@ -68,9 +68,8 @@ type Folder struct {
 	owner Owner
 	log   *slog.Logger
 
-	mu     sync.Mutex
-	lock   *flock.Flock
-	barred bool // see Bar
+	mu   sync.Mutex
+	lock *flock.Flock
 }
 
 // Open opens or creates a folder, and returns the chain of parts that reaches furthest. It deletes the owner's
@@ -95,6 +94,9 @@ func Open(dir string, owner Owner, retention time.Duration, log *slog.Logger) (*
 			return nil, nil, errors.Join(failure, f.Close())
 		}
 		log.Warn("a file cannot be read, and others have its blocks", "error", failure)
+	}
+	if err := f.renewLock(); err != nil {
+		return nil, nil, errors.Join(err, f.Close())
 	}
 	f.tidy(found)
 	chained := map[*Part]bool{}

@@ -17,29 +17,30 @@ func (f *Folder) lockPath() string { return filepath.Join(f.dir, "lock") }
 func (f *Folder) claim() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	info, err := os.Stat(f.lockPath())
-	gone := errors.Is(err, os.ErrNotExist)
-	if !gone && (err != nil || f.lock != nil) {
+	_, err := os.Stat(f.lockPath())
+	if gone := errors.Is(err, os.ErrNotExist); !gone && (err != nil || f.lock != nil) {
 		return err
+	} else if !gone {
+		return f.takeLock()
 	}
 	if f.lock != nil {
 		f.log.Warn("the folder has been emptied; what it held will be read from the log again when it is needed", "dir", f.dir)
 	}
-	if err := durable.MkdirAll(f.dir, 0o700); err != nil {
+	return f.makeLock()
+}
+
+// makeLock makes the lock a directory, which programs from before protocol 5 fail to open. Nothing else stops the first of
+// those from deleting the parts that it cannot decode.
+func (f *Folder) makeLock() error {
+	if err := durable.MkdirAll(f.lockPath(), 0o700); err != nil {
 		return err
 	}
-	return f.takeLock(f.barred || !gone && info.IsDir())
+	return f.takeLock()
 }
 
 // takeLock replaces any lock on a file that is gone.
-func (f *Folder) takeLock(barred bool) error {
-	flag := os.O_RDONLY
-	if !barred {
-		flag |= os.O_CREATE
-	} else if err := durable.MkdirAll(f.lockPath(), 0o700); err != nil {
-		return err
-	}
-	lock := flock.New(f.lockPath(), flock.SetFlag(flag))
+func (f *Folder) takeLock() error {
+	lock := flock.New(f.lockPath(), flock.SetFlag(os.O_RDONLY))
 	locked, err := lock.TryLock()
 	if err != nil {
 		return fmt.Errorf("locking %s: %w", f.dir, err)
@@ -50,22 +51,19 @@ func (f *Folder) takeLock(barred bool) error {
 	if f.lock != nil {
 		_ = f.lock.Close()
 	}
-	f.lock, f.barred = lock, barred
+	f.lock = lock
 	return nil
 }
 
-// Bar turns away every program that does not know protocol 5, for good. The first of those deletes the parts that it cannot decode,
-// and stops only if it cannot lock the folder. So the lock becomes a directory, which they fail to open.
-func (f *Folder) Bar() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.barred {
-		return nil
-	}
-	if err := os.RemoveAll(f.lockPath()); err != nil {
+// renewLock replaces the plain file that is an older folder's lock. The caller has claimed it, so its program has ended.
+func (f *Folder) renewLock() error {
+	if info, err := os.Stat(f.lockPath()); err != nil || info.IsDir() {
 		return err
 	}
-	return f.takeLock(true)
+	if err := os.Remove(f.lockPath()); err != nil {
+		return err
+	}
+	return f.makeLock()
 }
 
 // Close releases the folder.

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
@@ -181,5 +183,29 @@ func TestAFolderThatIsEmptiedIsMadeAndLockedAgain(t *testing.T) {
 	write(t, f, at(0, 0), at(0, 1), []byte("again"))
 	if _, _, err := Open(dir, f.owner, 0, f.log); err == nil {
 		t.Error("the new folder is not locked")
+	}
+}
+
+func TestAnOlderProgramCannotLockAFolderThatThisOneHasOpened(t *testing.T) {
+	upgraded, fresh := t.TempDir(), t.TempDir()
+	running := flock.New(filepath.Join(upgraded, "lock"))
+	must(t, running.Lock())
+	opens := func(dir string) bool {
+		f, _, err := Open(dir, Owner{Format: "test"}, 0, slog.New(slog.DiscardHandler))
+		return err == nil && f.Close() == nil
+	}
+	if opens(upgraded) {
+		t.Fatal("it opens a folder in which an older program runs")
+	}
+	must(t, running.Close())
+	for _, dir := range []string{upgraded, upgraded, fresh} {
+		f, _ := open(t, dir, 0)
+		if opens(dir) {
+			t.Fatal("the folder is opened twice at once")
+		}
+		must(t, f.Close())
+		if locked, _ := flock.New(filepath.Join(dir, "lock")).TryLock(); locked {
+			t.Error("an older program gets the lock")
+		}
 	}
 }

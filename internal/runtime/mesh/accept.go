@@ -58,8 +58,7 @@ func (m *Mesh) admit(tcp net.Conn) error {
 	}
 	var peer wire.Peer
 	config := m.tls.Clone()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		m.noteOffer(hello)
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := m.lobby.charge(tcp); err != nil || !s.abandoned() {
 			return nil, err
 		}

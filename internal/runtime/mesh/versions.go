@@ -7,8 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"path"
-	"slices"
 	"sync"
 	"time"
 
@@ -62,15 +60,6 @@ func explainHandshake(err error) error {
 		return fmt.Errorf("%w to agree on a version of messages, or is of another network", errOldPeer)
 	}
 	return err
-}
-
-// noteOffer warns of a dialler that names this network, and not even noVersion. Its own program cannot say why it is refused.
-func (h *hub) noteOffer(hello *tls.ClientHelloInfo) {
-	last := h.tls.NextProtos[len(h.tls.NextProtos)-1]
-	ours := func(name string) bool { return path.Base(name) == path.Base(last) }
-	if !slices.Contains(hello.SupportedProtos, last) && slices.ContainsFunc(hello.SupportedProtos, ours) {
-		h.complaints.Do(func() { h.log.Warn("refused a connection", "from", hello.Conn.RemoteAddr(), "error", errOldPeer) })
-	}
 }
 
 // checkVersions reports why a connection that this side has dialled is of no use.

@@ -1,7 +1,6 @@
 package stamp
 
 import (
-	"os"
 	"path/filepath"
 	"time"
 )
@@ -19,35 +18,53 @@ type Journal struct {
 	Skew time.Duration
 }
 
-// bornLate reports whether a write-ahead log for which no stamp vouches is younger than what it holds. No original is: its directory was
-// there before the block that let it vote, and a segment before its votes and its last change. A copy may keep a file's time of
-// change, but never its time of birth.
-func (k *Keeper) bornLate(j Journal) (bool, error) {
+// foreign says why a write-ahead log for which no stamp vouches may not be the one that this validator wrote last, or returns "".
+func (k *Keeper) foreign(j Journal) (string, error) {
 	if j.Newest == "" || j.Labelled && len(k.found) > 0 {
-		return false, nil
+		return "", nil
 	}
-	segment, err := identityOf(j.Newest)
+	segment, err := timesOf(j.Newest)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	if len(k.found) > 0 && k.found[0].born >= segment.born { // it has been adopted
-		return false, nil
+		return "", nil
 	}
-	directory, err := identityOf(filepath.Dir(j.Newest))
+	directory, err := timesOf(filepath.Dir(j.Newest))
 	if err != nil {
-		return false, err
+		return "", err
 	}
-	info, err := os.Stat(j.Newest)
-	if err != nil {
-		return false, err
-	}
+	folder, err := timesOf(k.folder)
+	switch {
+	case err != nil:
+		return "", err
+	// No original is younger than what it holds: its directory was there before the block that let it vote, and a segment before its
+	// votes and its last write. A copy may keep a file's time of writing, but never its time of birth.
 	// A blackout can come just after a segment has begun, so only its times get the benefit of the skew.
-	return directory.bornAfter(j.Sealed, 0) || segment.bornAfter(j.Voted, j.Skew) || segment.bornAfter(info.ModTime(), j.Skew), nil
+	case directory.bornAfter(j.Sealed, 0) || segment.bornAfter(j.Voted, j.Skew) || segment.bornAfter(segment.written, j.Skew):
+		return "it is a copy, since its files are younger than what they hold", nil
+	case !j.Labelled && (segment.movedInto(directory, j.Skew) || directory.movedInto(folder, j.Skew)):
+		return "its write-ahead log was moved into place, and does not say whose it is", nil
+	}
+	return "", nil
 }
 
-// outlives reports whether a program that makes no stamps has voted since a stamp was copied. The log's own births then say whether that was here.
-func (j Journal) outlives(copied identity) bool {
-	return !j.Labelled && !j.Voted.IsZero() && copied.born != 0 && !copied.bornAfter(j.Voted, 0)
+// times is what the file system says of a file's past.
+type times struct {
+	identity
+	written time.Time
+	changed time.Time // in any way, which includes its name; zero if that is not known
+}
+
+// movedInto reports whether a file got its name after its last write. A move changes the file and writes the directory at once,
+// where a new owner or mode changes only the file.
+func (t times) movedInto(directory times, margin time.Duration) bool {
+	return t.changed.Sub(t.written) > margin && !directory.written.Before(t.changed)
+}
+
+func identityOf(path string) (identity, error) {
+	t, err := timesOf(path)
+	return t.identity, err
 }
 
 func (a identity) bornAfter(t time.Time, margin time.Duration) bool {

@@ -3,6 +3,7 @@ package stamp
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -21,21 +22,14 @@ func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
 		then    func(*machine, *Journal)
 		doubted bool
 	}{
-		"the original":                                         {func(*machine, *Journal) {}, false},
-		"a restart in a stall":                                 {func(_ *machine, j *Journal) { j.Voted = time.Time{} }, false},
-		"a clock that is a bit ahead":                          {func(_ *machine, j *Journal) { j.Voted = time.Now().Add(-j.Skew / 2) }, false},
-		"a copy with its times":                                {func(m *machine, j *Journal) { m.must(os.Chtimes(j.Newest, past, past)) }, true},
-		"a copy without them":                                  {func(_ *machine, j *Journal) { j.Sealed, j.Voted = past, time.Time{} }, true},
-		"a segment that was copied in":                         {func(_ *machine, j *Journal) { j.Voted = past }, true},
-		"an adopted copy":                                      {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
-		"a stamped backup that has voted since without stamps": {func(m *machine, _ *Journal) { m.stampAsACopy() }, false},
-		"one that has not":                                     {func(m *machine, j *Journal) { m.stampAsACopy(); j.Voted = time.Time{} }, true},
-		"such a backup at its second start": {func(m *machine, j *Journal) {
-			m.stampAsACopy()
-			m.must(writeTrail(m.trail, step{1, Reach{9, 9}}, false))
-			start(m, *j)
-			j.Labelled = true
-		}, false},
+		"the original":                 {func(*machine, *Journal) {}, false},
+		"a restart in a stall":         {func(_ *machine, j *Journal) { j.Voted = time.Time{} }, false},
+		"a clock that is a bit ahead":  {func(_ *machine, j *Journal) { j.Voted = time.Now().Add(-j.Skew / 2) }, false},
+		"a copy with its times":        {func(m *machine, j *Journal) { m.must(os.Chtimes(j.Newest, past, past)) }, true},
+		"a copy without them":          {func(_ *machine, j *Journal) { j.Sealed, j.Voted = past, time.Time{} }, true},
+		"a segment that was copied in": {func(_ *machine, j *Journal) { j.Voted = past }, true},
+		"an adopted copy":              {func(m *machine, j *Journal) { j.Sealed = past; m.must(Adopt(m.folder, m.id)) }, false},
+		"a stamped backup":             {func(m *machine, _ *Journal) { m.stampAsACopy() }, true},
 		"a new folder that has caught up in a stall": {func(m *machine, j *Journal) {
 			start(m, Journal{})
 			j.Labelled, j.Sealed = true, past
@@ -60,4 +54,50 @@ func TestAFolderWithoutAStampIsJudgedByItsBirth(t *testing.T) {
 
 func (m *machine) stampAsACopy() {
 	m.must(os.WriteFile(filepath.Join(m.folder, stamp{m.id, 1, identity{1, 1}}.name()), nil, 0o600))
+}
+
+// The margin is all that a test need wait for: files that were written in the past would look like copies.
+func TestAnUnlabelledJournalThatWasMovedIntoPlaceIsDoubted(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only there is a file's time of change read")
+	}
+	const skew = 20 * time.Millisecond
+	segment := filepath.Join("log", "segment")
+	exchange := func(name string) func(own, other *machine) {
+		return func(own, other *machine) {
+			own.must(os.RemoveAll(filepath.Join(own.folder, name)))
+			own.must(os.Rename(filepath.Join(other.folder, name), filepath.Join(own.folder, name)))
+		}
+	}
+	for name, c := range map[string]struct {
+		then    func(own, other *machine)
+		doubted bool
+	}{
+		"a neighbour's segment": {exchange(segment), true},
+		"a neighbour's log":     {exchange("log"), true},
+		"the original":          {func(_, _ *machine) {}, false},
+		"a renamed folder":      {func(m, _ *machine) { m.must(os.Rename(m.folder, m.folder+"x")); m.folder += "x" }, false},
+		"a later file":          {func(m, _ *machine) { m.must(os.WriteFile(filepath.Join(m.folder, segment+".index"), nil, 0o600)) }, false},
+		"new modes": {func(m, _ *machine) {
+			for _, name := range []string{".", "log", segment} {
+				m.must(os.Chmod(filepath.Join(m.folder, name), 0o770))
+			}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var both [2]*machine
+			for i := range both {
+				both[i] = &machine{t, filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "trail"), 7}
+				both[i].must(os.MkdirAll(filepath.Join(both[i].folder, "log"), 0o700))
+				both[i].must(os.WriteFile(filepath.Join(both[i].folder, segment), nil, 0o600))
+			}
+			time.Sleep(3 * skew)
+			own := both[0]
+			c.then(own, both[1])
+			doubt, err := own.open().Doubt(Journal{Newest: filepath.Join(own.folder, segment), Skew: skew})
+			if own.must(err); (doubt != "") != c.doubted {
+				t.Errorf("the doubt is %q", doubt)
+			}
+		})
+	}
 }

@@ -7,10 +7,10 @@ import (
 	"syscall"
 )
 
-func identityOf(path string) (identity, error) {
+func timesOf(path string) (times, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return identity{}, err
+		return times{}, err
 	}
-	return identity{inode: info.Sys().(*syscall.Stat_t).Ino}, nil
+	return times{identity: identity{inode: info.Sys().(*syscall.Stat_t).Ino}, written: info.ModTime()}, nil
 }

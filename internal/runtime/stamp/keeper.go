@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,6 @@ type Keeper struct {
 	last    step // as the start found the trail
 	run     uint64
 	cleared bool // by Doubt
-	outdone bool // a program that makes no stamps has voted since the one that was found
 	stamped bool
 	latest  atomic.Pointer[step]
 	moved   chan struct{}
@@ -55,7 +53,7 @@ func (k *Keeper) stampedRun() (run uint64) {
 // Doubt says why the folder may lack votes, or returns "".
 func (k *Keeper) Doubt(j Journal) (doubt string, err error) {
 	if doubt, err = k.copied(j); doubt == "" && err == nil {
-		doubt, err = k.behind(j)
+		doubt = k.behind(j.End)
 	}
 	k.cleared = doubt == "" && err == nil
 	return doubt, err
@@ -68,36 +66,23 @@ func (k *Keeper) copied(j Journal) (string, error) {
 			return "", err
 		case s.validator != k.validator:
 			return fmt.Sprintf("validator %d has voted with it", s.validator), nil
-		case actual.is(s.identity):
-		case j.outlives(actual):
-			k.outdone = true
-		default:
+		case !actual.is(s.identity):
 			return "it is a copy", nil
 		}
 	}
-	if late, err := k.bornLate(j); !late {
-		return "", err
-	}
-	return "it is a copy, since its files are younger than what they hold", nil
+	return k.foreign(j)
 }
 
-func (k *Keeper) behind(j Journal) (string, error) {
-	end, used := j.End, j.Sealed.Add(-j.Skew)
-	if k.stampedRun() < k.last.run || !j.Labelled && k.last.run > 0 { // a program that makes no stamps may have rebuilt the folder since the trail's last vote
-		if trail, err := os.Stat(k.trail); err != nil || used.After(trail.ModTime()) {
-			k.outdone = true
-			return "", err
-		}
-	}
+func (k *Keeper) behind(end Reach) string {
 	if cmp.Or(cmp.Compare(k.stampedRun(), k.last.run), cmp.Compare(end.Segment, k.last.Segment), cmp.Compare(end.Offset, k.last.Offset)) < 0 {
-		return k.trail + " records a later vote", nil
+		return k.trail + " records a later vote"
 	}
-	return "", nil
+	return ""
 }
 
 // Loaded stamps a folder that Doubt has cleared although no stamp vouched for it. The blocks that it takes before its first vote may be older than its files.
 func (k *Keeper) Loaded() error {
-	if !k.cleared || len(k.found) > 0 && !k.outdone {
+	if !k.cleared || len(k.found) > 0 {
 		return nil
 	}
 	return put(k.folder, k.validator, 0)

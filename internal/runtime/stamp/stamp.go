@@ -5,7 +5,7 @@
 // run voted last, and how far the write-ahead log then reached. The trail is never ahead of what the folder has synced. So
 // neither accuses a folder that has only lost power.
 //
-// A folder in which a program that makes no stamps has run last is judged by its files' times of birth.
+// A folder in which a program that makes no stamps has run last is judged by its files' times, which show a copy or a move.
 package stamp
 
 import (

@@ -76,11 +76,7 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 		"a snapshot from an earlier segment":   {func(*machine) {}, Reach{2, 5000}, behind},
 		"a disk that another has stood in for": {func(m *machine) { m.on(m.TempDir()).run(Reach{1, 5}) }, voted, behind},
 		"a folder from before any stamp":       {func(m *machine) { m.folder = m.TempDir() }, later, behind},
-		"one rebuilt without stamps since": {func(m *machine) {
-			m.folder = m.TempDir()
-			m.must(os.Chtimes(m.trail, time.Time{}, time.Now().Add(-time.Hour)))
-		}, Reach{1, 5}, ""},
-		"another validator's folder": {func(m *machine) { m.id++; m.trail += "x" }, voted, "validator 7"},
+		"another validator's folder":           {func(m *machine) { m.id++; m.trail += "x" }, voted, "validator 7"},
 		"a copy laid over the folder": {func(m *machine) {
 			old := m.copy()
 			m.run(later)

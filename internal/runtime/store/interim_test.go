@@ -131,7 +131,7 @@ func TestBlocksOfAnInterimHideNoForgottenVote(t *testing.T) {
 		interim := s.start(t, faulty)
 		s.appendBlocks(t, interim.Store, 1, s.height())
 		must(t, errors.Join(interim.owner.set(uint64(owner)+1), interim.Close()))
-		store, err := Open(dir, Options{FS: options(fs).FS, Owner: &owner})
+		store, err := Open(dir, Options{FS: options(unmark(t, fs)).FS, Owner: &owner})
 		must(t, err)
 		_, live, err := store.Load(s.network.Roster, s.network.Scheme)
 		if must(t, errors.Join(err, store.Close())); (live.Floor != nil) != trusted || live.Height != s.height() {
@@ -143,7 +143,7 @@ func TestBlocksOfAnInterimHideNoForgottenVote(t *testing.T) {
 func TestVotesThatAreDisownedInAnInterimStayDisowned(t *testing.T) {
 	s := told()
 	for _, unreadable := range []string{walSeries, "validator"} {
-		fs := s.written(t)
+		fs := unmark(t, s.written(t))
 		must(t, s.startWith(t, owned(fs)).Close())
 		faulty, _ := badSectors(fs, errorfs.OpFileReadAt, unreadable)
 		must(t, s.runOn(owned(faulty), func(store *Store) error { return store.Append(new(wal.Lost)) }))
@@ -162,7 +162,7 @@ func TestVotesThatAreDisownedInAnInterimStayDisowned(t *testing.T) {
 func TestVotesCountAgainOnceTheirOwnerCanBeRead(t *testing.T) {
 	s := told()
 	synctest.Test(t, func(t *testing.T) {
-		fs := s.written(t)
+		fs := unmark(t, s.written(t))
 		must(t, s.startWith(t, owned(fs)).Close())
 		faulty, passed := badSectors(fs, errorfs.OpFileReadAt, "validator")
 		store := s.startWith(t, owned(faulty))

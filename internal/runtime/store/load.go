@@ -45,12 +45,9 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	if err := s.claim(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
-	if err := s.fail(s.protocol.loaded(state.Books())); err != nil {
+	if err := s.fail(s.protocol.raise(state.Roster().Protocol)); err != nil {
 		return nil, wal.Live{}, err
 	}
-	s.keeping.Lock()
-	s.checkpoints.packs = state.Roster().Protocol >= ledger.Protocol4
-	s.keeping.Unlock()
 	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the write-ahead log
 		var records []wal.Record
 		if s.outdated(state) {

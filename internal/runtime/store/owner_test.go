@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -43,7 +42,7 @@ func TestAJournalOfUnknownOwnerVouchesForNoVotes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := s.written(t) // without labels, as earlier programs wrote it
+			fs := unmark(t, s.written(t)) // without labels, as earlier programs wrote it
 			if start(t, killed(fs), 0).Floor == nil {
 				t.Fatal("its owner does not trust it")
 			}
@@ -117,7 +116,7 @@ func TestAJournalThatIsLaidOverAnotherVouchesForNoVotes(t *testing.T) {
 	s := told()
 	own, theirs := s.neighbours(t)
 	stray := newestSegment(t, theirs)
-	writeFile(t, own, stray, readFile(t, theirs, stray))
+	writeFile(t, unmark(t, own), stray, readFile(t, theirs, stray))
 	must(t, s.runOn(owned(own), func(store *Store) error {
 		if live := store.Live(); live.Floor != nil || live.Height != s.height() {
 			t.Errorf("it has the floor %v at height %d of %d", live.Floor, live.Height, s.height())
@@ -185,6 +184,7 @@ func TestASegmentIsDatedByItsFirstVotes(t *testing.T) {
 	}
 }
 
+// This release has started in the folder before. At the first start only the files' times can tell, as package stamp tests.
 func TestAnothersUnlabelledJournalVouchesForNoVotes(t *testing.T) {
 	s := told()
 	own, theirs := s.neighbours(t)
@@ -192,7 +192,9 @@ func TestAnothersUnlabelledJournalVouchesForNoVotes(t *testing.T) {
 	must(t, own.Remove(newestSegment(t, own)))
 	writeFile(t, own, stray, readFile(t, theirs, stray))
 	must(t, s.runOn(owned(own), func(store *Store) error {
-		expected.Require(t, store.Live().Floor == nil, "it trusts the votes in %s", stray)
+		if store.Live().Floor != nil {
+			t.Errorf("it trusts the votes in %s", stray)
+		}
 		return nil
 	}))
 }

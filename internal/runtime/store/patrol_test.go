@@ -18,7 +18,7 @@ func TestRotLongAfterTheStartIsFoundWithoutAReader(t *testing.T) {
 		store := s.start(t, fs)
 		defer store.Close()
 		time.Sleep(3 * patrolPause)
-		for _, path := range []string{list(t, fs, "log")[0], list(t, fs, "profiles")[0]} {
+		for _, path := range []string{list(t, fs, "log")[1], list(t, fs, "profiles")[0]} { // the mark comes first
 			writeFile(t, fs, path, make([]byte, len(readFile(t, fs, path))))
 		}
 		if time.Sleep(2 * patrolPause); store.Sound() > 0 || store.profiles.mended(nil) {

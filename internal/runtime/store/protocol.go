@@ -2,28 +2,28 @@ package store
 
 import (
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// protocolMark is a file with the protocol in force, in the folder of a network that has logged a switch, or a novel entry. It is durable before
-// anything of that protocol is written, and turns away a program that is too old.
+// protocolMark is a file with the protocol in force, or with leastMark if that is later. It is durable before anything of that protocol
+// is written, and turns away a program that is too old.
 //
 // It has the name and the first frame of a segment, with a version that no segment has. That is the only thing for which the first
 // programs of protocol 3 leave a folder alone: they delete blocks that they cannot decode.
 type protocolMark struct {
 	dir folder
 
-	mu      sync.Mutex
-	founded ledger.Protocol // zero until Load
-	marked  ledger.Protocol // zero if there is no file
+	mu     sync.Mutex
+	marked ledger.Protocol // zero if there is no file
 }
+
+// leastMark is written at a folder's first start. Every program that accepts it labels its write-ahead log, and reads waypoints and packed checkpoints.
+const leastMark = ledger.Protocol5
 
 // markSegment names the file. True segments count from 1.
 var markSegment = &segment{series: historySeries}
@@ -52,43 +52,25 @@ func (m *protocolMark) open(root folder) error {
 	return m.marked.Check()
 }
 
-func (m *protocolMark) loaded(books *ledger.Books) error {
-	m.mu.Lock()
-	m.founded = books.Roster.After(0).Protocol
-	m.mu.Unlock()
-	return m.raise(books.Roster.Protocol, books.Pending.Protocol)
-}
-
 // keeping sees a protocol's last block before the validator can write a record of the next.
 func (m *protocolMark) keeping(k *catchup.Keep) error {
-	var inForce, pending ledger.Protocol
+	var inForce ledger.Protocol
 	for _, c := range k.Committed {
-		inForce, pending = c.Books.Roster.Protocol, c.Books.Pending.Protocol
+		inForce = c.Books.Roster.Protocol
 	}
 	if c := k.Restored; c != nil {
-		inForce, pending = max(inForce, c.Books.Roster.Protocol), max(pending, c.Books.Pending.Protocol)
+		inForce = max(inForce, c.Books.Roster.Protocol)
 	}
 	for _, b := range k.Blocks {
-		if err := m.storing(b); err != nil {
-			return err
-		}
 		inForce = max(inForce, b.Header.Version)
 	}
-	return m.raise(inForce, pending)
+	return m.raise(inForce)
 }
 
-// storing marks the folder before a block of protocol 3 that the first programs could not decode.
-func (m *protocolMark) storing(b *proof.Block) error {
-	if b.Header.Version != ledger.Protocol3 || !slices.ContainsFunc(b.Slots, func(s proof.Filled) bool { return slices.ContainsFunc(s.Bundles(), (*ledger.Bundle).Novel) }) {
-		return nil
-	}
-	return m.raise(ledger.Protocol3, ledger.Protocol4)
-}
-
-func (m *protocolMark) raise(inForce, pending ledger.Protocol) error {
+func (m *protocolMark) raise(inForce ledger.Protocol) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.founded == 0 || max(inForce, pending) <= m.founded || inForce <= m.marked {
+	if inForce = max(inForce, leastMark); inForce <= m.marked {
 		return nil
 	}
 	data, _ := appendFrame(nil, 0, markSegment.salt, 0, kindStart, codeMark(new(uint64(inForce))))

@@ -5,23 +5,24 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// switching is a story with a switch of protocol. It goes on under the new one, if this program can.
+// switching is a story with a switch of protocol, unless that is to zero. It goes on under the new one, if this program can.
 func switching(t *testing.T, from, to ledger.Protocol) *story {
 	network := testnet.New(testnet.Shape{Protocol: from, EpochRounds: 4, Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
 	sealer, follower := network.Sealer(), chain.New(network.Roster, network.Scheme)
 	traffic := sealer.Traffic(1)
 	sealer.Seal(traffic.Payments(3, 12)...)
-	sealer.Switch(to)
-	for i := 0; i < 3 && to.Check() == nil; i++ {
+	if to != 0 {
+		sealer.Switch(to)
+	}
+	for i := 0; i < 3 && to <= ledger.LatestProtocol; i++ {
 		sealer.Seal(traffic.Payments(3, 12)...)
 	}
 	s := &story{network: network, profiles: map[ledger.Account][]byte{}}
@@ -37,20 +38,20 @@ func switching(t *testing.T, from, to ledger.Protocol) *story {
 
 func TestPowerLossAtEveryWriteOfASwitch(t *testing.T) {
 	t.Parallel()
-	s, p := switching(t, ledger.Protocol3, ledger.Protocol4), new(progress)
+	s, p := switching(t, ledger.Protocol3, ledger.LatestProtocol), new(progress)
 	var found []crash
 	store := s.start(t, crashes(created(t), 1, p, func(c crash) { found = append(found, c) }))
 	must(t, errors.Join(s.play(store.Store, p), store.Close()))
 	isNew := func(record wal.Record) bool {
 		c, ok := record.(*wal.Candidate)
-		return ok && c.Header.Version == ledger.Protocol4
+		return ok && c.Header.Version == ledger.LatestProtocol
 	}
 	marks := map[ledger.Protocol]int{}
 	for _, c := range found {
 		unloaded, err := Open(dir, options(c.fs))
 		must(t, err)
 		marked := unloaded.protocol.marked
-		if marks[marked]++; marked != ledger.Protocol4 && slices.ContainsFunc(s.records[:c.appended], isNew) {
+		if marks[marked]++; marked != ledger.LatestProtocol && slices.ContainsFunc(s.records[:c.appended], isNew) {
 			t.Fatalf("a header of the new protocol was written under the mark %d", marked)
 		}
 		must(t, unloaded.Close())
@@ -58,8 +59,8 @@ func TestPowerLossAtEveryWriteOfASwitch(t *testing.T) {
 		s.checkWhole(t, store, c.synced, c.appended)
 		must(t, store.Close())
 	}
-	if t.Logf("crashes by mark: %v", marks); len(marks) != 3 {
-		t.Error("there were not crashes before, during and after the switch")
+	if t.Logf("crashes by mark: %v", marks); len(marks) != 2 {
+		t.Error("there were not crashes before and after the switch")
 	}
 }
 
@@ -73,39 +74,34 @@ func TestAFolderThatHasSwitchedTooFarIsRefused(t *testing.T) {
 	}
 }
 
-func TestAFolderIsMarkedBeforeABlockThatTheFirstProgramsWouldDelete(t *testing.T) {
-	network := testnet.New(testnet.Shape{Protocol: ledger.Protocol3})
-	s := &story{network: network}
-	for name, e := range map[string]ledger.Entry{
-		"a failed switch":            {Kind: ledger.Upgrade, Body: []byte("unapproved")},
-		"a partial acceptance":       {Kind: ledger.Accept, Resolves: 1, Amount: 1},
-		"a rotation with a memo key": {Kind: ledger.Rotate, Body: make([]byte, 192)},
-		"an encrypted memo":          {To: testnet.Account("1:1"), Amount: 1, Memo: ledger.MemoMark + "text"},
-		"nothing new":                {Kind: ledger.Accept, Resolves: 1},
-	} {
-		sealer := network.Sealer()
-		e.Key = ledger.KeyOf(1)
-		b := sealer.Seal(sealer.Writer(0).Bundle(e))
-		for way, put := range map[string]func(*Store) error{
-			"sealed":  func(store *Store) error { return store.Append(&wal.Sealed{Block: b}) },
-			"fetched": func(store *Store) error { return store.Keep(catchup.Keep{Blocks: []*proof.Block{b}}) },
-		} {
-			fs := created(t)
-			must(t, s.runOn(options(fs), put))
-			if _, err := fs.Stat(fs.PathJoin(dir, "log", markSegment.name())); (err != nil) != (name == "nothing new") {
-				t.Errorf("after a %s block with %s, the mark gives %v", way, name, err)
-			}
-		}
-	}
+// unmark makes a folder like one in which only a program from before protocol 5 has run.
+func unmark(t *testing.T, fs *vfs.MemFS) *vfs.MemFS {
+	log, err := fs.OpenDir(fs.PathJoin(dir, "log"))
+	must(t, err)
+	must(t, errors.Join(fs.Remove(fs.PathJoin(dir, "log", markSegment.name())), log.Sync(), log.Close()))
+	return fs
 }
 
-// The first programs refuse a request that has raw_memo, even the retry of a paid one.
-func TestAFolderIsMarkedBeforeARawMemo(t *testing.T) {
-	network := testnet.New(testnet.Shape{Protocol: ledger.Protocol3})
-	s, sealer, fs, e := &story{network: network}, network.Sealer(), created(t), testnet.Transfer(1, "0:1", "1:1", 1)
-	e.Memo, e.RawMemo = "text", true
-	b := sealer.Seal(sealer.Writer(0).Bundle(e))
-	must(t, s.runOn(options(fs), func(store *Store) error { return store.Append(&wal.Sealed{Block: b}) }))
-	_, err := fs.Stat(fs.PathJoin(dir, "log", markSegment.name()))
-	expected.Require(t, err == nil, "the mark gives %v", err)
+// A first start that is cut short may leave the folder to the older program, but must not cost it its votes.
+func TestAnOlderFolderIsMarkedAtItsFirstStart(t *testing.T) {
+	t.Parallel()
+	s, p := switching(t, ledger.Protocol3, 0), new(progress)
+	var found []crash
+	fs := unmark(t, s.written(t))
+	must(t, s.startWith(t, owned(crashes(killed(fs), 1, p, func(c crash) { found = append(found, c) }))).Close())
+	marks := map[ledger.Protocol]int{}
+	for _, c := range found {
+		store, err := Open(dir, owned(c.fs))
+		must(t, err)
+		if marks[store.protocol.marked]++; store.Live().Floor == nil {
+			t.Errorf("it has lost its votes under the mark %d", store.protocol.marked)
+		}
+		_, _, err = store.Load(s.network.Roster, s.network.Scheme)
+		if must(t, errors.Join(err, store.Close())); store.protocol.marked != leastMark {
+			t.Errorf("a whole start leaves the mark %d", store.protocol.marked)
+		}
+	}
+	if marks[0] == 0 || marks[leastMark] == 0 {
+		t.Errorf("the crashes did not fall on both sides of the mark: %v", marks)
+	}
 }

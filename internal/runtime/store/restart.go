@@ -22,7 +22,7 @@ func (s *Store) VoteUnder(roster *ledger.Roster) error {
 	if order == s.order.value.Load() {
 		return nil
 	}
-	if err := s.fail(s.protocol.raise(roster.Protocol, roster.Protocol)); err != nil { // an older program would not see the order
+	if err := s.fail(s.protocol.raise(roster.Protocol)); err != nil { // an older program would not see the order
 		return err
 	}
 	if err := s.dropVotes(); err != nil {

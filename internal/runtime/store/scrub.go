@@ -139,8 +139,6 @@ func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, 
 			s.scrub.read += catchup.BlockSize(b)
 			if err := own.admit(b, s.blocks.dir.join(g.name())); err != nil {
 				s.stop(err)
-			} else {
-				_ = s.fail(s.protocol.storing(b)) // e0575b3 left no mark
 			}
 		} else if undecided(err) {
 			if left.Last = height; failure == nil {

@@ -74,7 +74,7 @@ func TestAScanFromAWaypointFindsWhatAWholeOneDoes(t *testing.T) {
 }
 
 func TestChunksOfEveryWidthComeBackToTheByte(t *testing.T) {
-	random, c := rand.New(rand.NewPCG(1, 1)), checkpoints{packs: true}
+	random, c := rand.New(rand.NewPCG(1, 1)), new(checkpoints)
 	for width := range 65 {
 		for _, count := range []int{1, groupBalances - 1, 20*groupBalances + 1, chain.ChunkAccounts} {
 			balances, least := make([]int64, count), random.Int64()

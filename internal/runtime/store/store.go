@@ -220,6 +220,9 @@ func (s *Store) recover(root folder) error {
 	if err := s.beginSegment(); err != nil {
 		return err
 	}
+	if err := s.protocol.raise(leastMark); err != nil { // only now that the newest segment has a label
+		return err
+	}
 	return s.blocks.finishScanned()
 }
 

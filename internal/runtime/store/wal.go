@@ -36,7 +36,8 @@ func (s *Store) readWAL() error {
 	}
 	unmarked := s.owner.damaged || s.self != 0 && s.owner.value.Load() == 0
 	overlaid := slices.ContainsFunc(s.blocks.segments, func(g *segment) bool { return g != newest && g.number == newest.number })
-	ownerless := (unmarked || overlaid) && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
+	barred := s.self != 0 && s.protocol.marked >= leastMark                                          // no program that writes no labels can have run here since
+	ownerless := (unmarked || overlaid || barred) && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
 	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless
 	if lost {
 		head.live.Apply(new(wal.Lost))
@@ -120,9 +121,6 @@ func (s *Store) appendBlock(sealed *wal.Sealed) error {
 		if err := s.checkAbove(b); err != nil || s.blocks.holds(b.Header.Height) {
 			return err
 		}
-	}
-	if err := s.protocol.storing(b); err != nil {
-		return err
 	}
 	e := head.active.block(b)
 	if err := head.active.flush(); err != nil {

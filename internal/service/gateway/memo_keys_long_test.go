@@ -144,7 +144,7 @@ func TestAPayerThatMissedTheSwitchEncryptsToNoReplacedKey(t *testing.T) {
 	n.Upgrade()
 	n.Pause(&n.Gateways[0].Process)
 
-	n.switchToLatest(t)
+	n.switchTo(t, ledger.LatestProtocol)
 	n.Run("rotate-key", "--processor=1", "--wait=2m").Must(t)
 
 	var calls []func() e2e.Result

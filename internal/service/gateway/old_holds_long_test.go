@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,6 +80,7 @@ func relay(caller net.Conn, address string, delay *atomic.Int64) {
 
 // Each case needs a thousand receipts, which would take ten minutes one after another. Side by side they take 19 s, which is still
 // longer than a stream may be behind, and than each request waits. Every case has its own gateway, which has read nothing yet.
+// The validators stay with the older release, which gives a payee of protocol 3 those receipts. This one gives it whole blocks at once.
 func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 	t.Parallel()
 	const horizon, runs = 3 * time.Second, 1000
@@ -107,7 +109,14 @@ func TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon(t *testing.T) {
 			last = r
 		}
 	}
-	n.modernise(t)
+	n.switchTo(t, ledger.Protocol5)
+	for i := range n.Gateways {
+		g := &n.Gateways[i]
+		n.End(syscall.SIGTERM, &g.Process)
+		g.Command[0] = e2e.Binary(t)
+		n.Restart(&g.Process)
+		awaitPath(t, callerOf(g), "/readyz")
+	}
 	delay := n.distance(t)
 	for i := range ends {
 		ends[i].Key = keyDated(time.Now())

@@ -30,17 +30,17 @@ func startOldBanks(t *testing.T, protocol ledger.Protocol, flags ...string) *ban
 func (n network) modernise(t *testing.T) {
 	if n.Genesis.Protocol < ledger.FirstPayingProtocol {
 		n.Upgrade()
-		n.switchToLatest(t)
+		n.switchTo(t, ledger.LatestProtocol)
 	}
 }
 
-// switchToLatest returns once the gateway of processor 1 knows of the switch.
-func (n network) switchToLatest(t *testing.T) {
+// switchTo returns once the gateway of processor 1 knows of the switch.
+func (n network) switchTo(t *testing.T, protocol ledger.Protocol) {
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
 	files := []string{filepath.Join(t.TempDir(), "proposal")}
-	amend("propose", "--status", n.Validators[0].StatusURL, fmt.Sprintf("--protocol=%d", ledger.LatestProtocol), "--out", files[0])
+	amend("propose", "--status", n.Validators[0].StatusURL, fmt.Sprintf("--protocol=%d", protocol), "--out", files[0])
 	for operator := range int(n.Genesis.Threshold) {
 		files = append(files, fmt.Sprint(files[0], operator))
 		amend("approve", files[0], "--key", n.Dir.OperatorKey(operator), "--out", files[operator+1])
@@ -106,7 +106,7 @@ func onlyAmendmentsAndRetries(t *testing.T, b *banks) {
 	said := b.Run("transfer", "0:1", "1:1", "1", "--wait=2m")
 	want(t, "whether the command says what to do: "+said.Stderr, said.Code == 1 && strings.Contains(said.Stderr, "amend propose --protocol"), true)
 
-	b.switchToLatest(t)
+	b.switchTo(t, ledger.LatestProtocol)
 	retry("after the switch")
 	for _, key := range []int{5, 6, 7} {
 		refused(t, b.payer, "GET", fmt.Sprintf("/v1/transfers/%d?wait=2m", key), nil, api.UnknownKey, "key")

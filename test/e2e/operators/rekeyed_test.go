@@ -87,12 +87,12 @@ func TestAnAuditFromGenesisAfterEveryFounderHasANewKey(t *testing.T) {
 	}
 	plan, file := c.plan(), c.path("plan.json")
 	check(t, durable.WriteJSON(file, plan, 0o600))
-	audit("--roster", file).Must(t)
-	audit("--roster", file, "--validator", "2").Must(t)
+	audit("--anchor", file).Must(t)
+	audit("--anchor", file, "--validator", "2").Must(t)
 
 	plan.Amendments = plan.Amendments[1:]
 	check(t, durable.WriteJSON(file, plan, 0o600))
-	if result := audit("--roster", file); result.Code != 1 || !strings.Contains(result.Stderr, "is not an anchor") {
+	if result := audit("--anchor", file); result.Code != 1 || !strings.Contains(result.Stderr, "is not an anchor") {
 		t.Errorf("with a false plan: %+v", result)
 	}
 }

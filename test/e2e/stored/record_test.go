@@ -266,7 +266,7 @@ func (r *recording) losePower() {
 		r.t.Fatal("the receipt names no height")
 	}
 	for _, v := range r.Validators {
-		segments, err := filepath.Glob(filepath.Join(v.DataDir, "log", "*"))
+		segments, err := filepath.Glob(filepath.Join(v.DataDir, "log", "*.journal"))
 		if err != nil || len(segments) != 1 {
 			r.t.Fatalf("the log is in %v: %v", segments, err)
 		}

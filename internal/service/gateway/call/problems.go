@@ -56,6 +56,8 @@ func ProblemOf(err error) *api.Problem {
 		return api.Problemf(api.SwitchNeeded, "%v; none of this request was submitted, so send it again after that", err)
 	case errors.Is(err, client.ErrForeignAccount):
 		return api.Problemf(api.ForeignAccount, "%v", err).At("account")
+	case errors.Is(err, client.ErrSendersReceipt):
+		return api.Problemf(api.ForeignEntry, "%v; ask that processor or an auditor", err)
 	case errors.Is(err, client.ErrNotReturnable):
 		return api.Problemf(api.NotReturnable, "%v", err)
 	case errors.Is(err, client.ErrInvalid):

@@ -7,8 +7,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 )
 
-// The runs of e0575b3 and before list neither notices nor the references of holds' ends. A gateway may go back to that release for a
-// while, which merges its runs with others. So each stretch of the log that is indexed in full says so itself, in a posting.
+// The runs of e0575b3 and before list neither notices nor the references of holds' ends. A folder may have such runs between later
+// ones, and merged with them. So each stretch of the log that is indexed in full says so itself, in a posting.
 
 // coveredList has each such stretch by its last position, with the position before it as its balance. It outlasts the horizon.
 var coveredList = keyLists + listOf([]byte("covered"))
