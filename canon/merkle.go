@@ -77,9 +77,9 @@ func Climb(leaf Hash, index, leaves uint64, siblings []Hash) (top Hash, ok bool)
 		case len(siblings) == 0:
 			return Hash{}, false
 		case index%2 == 0:
-			leaf = join(leaf, siblings[0])
+			leaf = Join(leaf, siblings[0])
 		default:
-			leaf = join(siblings[0], leaf)
+			leaf = Join(siblings[0], leaf)
 		}
 		siblings = siblings[1:]
 	}
@@ -104,7 +104,8 @@ func (p *Path) Code(c *Codec) {
 
 const nodeTag = "node"
 
-func join(left, right Hash) Hash { return Sum(nodeTag, left[:], right[:]) }
+// Join returns the node above two others.
+func Join(left, right Hash) Hash { return Sum(nodeTag, left[:], right[:]) }
 
 func crown(leaves uint32, top Hash) Hash {
 	return Sum("root", binary.BigEndian.AppendUint32(nil, leaves), top[:])

@@ -570,3 +570,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [632: a count of the console's requests ended on a tick](bug-632-a-count-ended-on-a-tick.md)
 - [683: a late survivor's checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md)
 - [633: another process took the port of a validator that a test had stopped](bug-633-a-stopped-validators-port-was-taken.md)
+- [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.

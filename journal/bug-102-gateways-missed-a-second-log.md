@@ -31,6 +31,6 @@ A later header's history does not help: the path from the pruned header needs th
 
 **Cost.** A block's answers wait for one small synced write.
 
-`TestASecondLogIsNoticedThoughItsOldBlocksArePruned` is expected to fail. It shows the pruned header.
+The pruned header has since been mended: validators [keep its hash](old-blocks-by-hashes.md).
 
 A model that checked this found that it holds only if no copy exists. The comparison ends once a quorum has pruned the block, although an archive may later have it. Keeping that place on disk, and asking again, is untried.

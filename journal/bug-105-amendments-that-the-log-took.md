@@ -1,6 +1,6 @@
 # 105: the log took amendments that only the commands refused (partly open)
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [old blocks proved by hashes](old-blocks-by-hashes.md).
 
 **How it showed.** A model read it. Any program could log an approved amendment with more joiners than could ever start, or one that replaced every holder of the log.
 
@@ -38,4 +38,4 @@ The log's side of that was built, on the branch `tried-105-signed-word`: a remov
 
 No default path gains from it, since every one refuses already.
 
-`TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory` is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.
+TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.

@@ -1,6 +1,6 @@
 # 107: one block that nobody had kept older ones from being fetched
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [old blocks proved by hashes](old-blocks-by-hashes.md).
 
 **How it showed.** It was left from D1a, whose fix needs a manifest that peers still hold.
 
@@ -23,7 +23,7 @@ D1a's run that fetched nothing was not traced. It depended on a manifest, which 
 | On its seal, once the log has gone on, if that stands under the roster then in force | Built first. Seals do not tell two logs apart: after an accepted second log, one liar of four filled the hole from the first. And a true seal failed once its keys were replaced |
 | **On the word of f+1 peers, once the log has gone on, if they still have the keys with which they spoke** | One of them is honest, and holds only its own log. `internal/protocol/catchup/sightings.go` |
 
-`TestSealsLeadPastLostBlocksWhileTheLogGoesOn` fails without either of the last two. `TestALiarFillsNoHoleFromALogThatWasGivenUp` and `TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` failed with the second.
+TestSealsLeadPastLostBlocksWhileTheLogGoesOn fails without either of the last two. `TestALiarFillsNoHoleFromALogThatWasGivenUp` and TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce failed with the second.
 A validator that still serves the first log's blocks counts as a liar here.
 
 The second rule was also slow, since it made one look for each sweep of the holes. With 7 of about 500 blocks lost, real processes took 195 s, and under protocol 3 had not finished after 400 s. A look now goes on above whatever it finds, and the same two cases took 155 and 222 s on two busy cores.

@@ -31,7 +31,7 @@ The scrub stops the validator at a block of an unknown roster, or one that the n
 `TestBlocksOfTwoLogsAreToldApartAcrossAHole`.
 
 **What remains** is an earlier program's segment that is moved, and not copied, into a marked folder in place of its own;
-and blocks of a second log below a hole that nobody can fill, if no block above has a hash that covers them alone.
+and blocks of a second log below a hole that nobody can fill, if no block above has a hash that covers them alone. That second part has [since been mended](old-blocks-by-hashes.md).
 Neighbours in one committee write the same kinds of record for the same instances, so either could have written such a segment. Doubting every unlabelled one would make a blackout during an upgrade need an operator.
 `TestAnothersUnlabelledJournalVouchesForNoVotes` is expected to fail.
 It also passes beside the own segment, if its number is higher.

@@ -1,6 +1,6 @@
 # D1a: one block that nobody had kept all older ones from being fetched (partly open)
 
-Date: 2027-01-06. Commit: 0b86ed1. Status: current.
+Date: 2027-01-06. Commit: 0b86ed1. Status: superseded by [old blocks proved by hashes](old-blocks-by-hashes.md).
 
 **How it showed.** By reading, and then in a test. Every peer lacked block 37 of 59. After an hour of simulated time, a wiped validator still lacked blocks 1 to 40.
 So each disk that was replaced took away a copy of blocks that could have been saved. It never said `complete`.
@@ -43,8 +43,8 @@ To hold, manifests would have to be fetched, checked, counted for `complete` and
 Block 36 would stay missing even then.
 
 **Tests.** `TestABlockThatNobodyHasHoldsUpNoOthers`, whose part "below it" is expected to fail, and `TestANewValidatorIsAskedForABlockThatNobodyHad`. Each fails without the fix.
-`TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. `TestBlocksBelowALostOneComeIfAManifestNamesThem` fails without the second fix,
-and `TestAManifestLeadsToNoForgery` if the manifest is not checked. All are in simulated time.
+`TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap` is the attack on the leap. TestBlocksBelowALostOneComeIfAManifestNamesThem fails without the second fix,
+and TestAManifestLeadsToNoForgery if the manifest is not checked. All are in simulated time.
 
 **Cost.** A sweep over a hole that cannot be filled makes more requests before it gives up. It also fetches each new manifest once, and keeps the hashes of four. No format changes.
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -160,12 +159,4 @@ func TestTheLogRefusesMoreJoinersThanCanStart(t *testing.T) {
 			b.log("a joiner", b.approvedBy(ledger.Amendment{Validators: []ledger.Change{{ID: ledger.ValidatorID(id), Validator: joiner}}}, 0, 1, 2), outcome)
 		}
 	}
-}
-
-// Those that leave may be the last archives, or hold most shards. Nothing in this amendment says otherwise, or accepts the risk.
-func TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory(t *testing.T) {
-	b := bankOf(t, testnet.Shape{Committees: 1, Reserves: 12})
-	b.expect("the removal", b.w.Bundle(b.approvedBy(removal(b.Roster.Fleet[4:]...), 0, 1, 2)), ledger.NotSkipped)
-	left := len(b.Sealed.Pending.Fleet)
-	expected.Require(t, left == 16, "%d of 16 validators are left", left)
 }

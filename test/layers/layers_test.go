@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"internal/protocol/validator", "internal/protocol/accounts"},
 	{"internal/protocol/wal", "internal/protocol/erasure", "internal/protocol/inflow"},
 	{"internal/protocol/wire"},
-	{"internal/protocol/chain"},
+	{"internal/protocol/chain", "internal/protocol/hashtree"},
 	{"internal/protocol/pbft", "internal/protocol/epoch"},
 	{"proof"},
 	{"ledger"},

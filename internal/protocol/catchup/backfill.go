@@ -26,7 +26,7 @@ const (
 	namedBlockToll = 32 << 10
 )
 
-// backfill fetches the profiles and blocks that a running validator lacks, whether it never had them or
+// backfill fetches the profiles, blocks and hashes that a running validator lacks, whether it never had them or
 // found them damaged. It sweeps over all that should be held, again and again, so it needs no memory of
 // why something is missing, and a restart loses nothing.
 type backfill struct {
@@ -35,7 +35,7 @@ type backfill struct {
 	roster        canon.Hash // whose fleet is asked for blocks
 	holes         []Span     // of this sweep, that have not been begun
 	descent       *descent   // into the hole in hand, or nil
-	bridge        bridge
+	hashes        hashFill
 	missingBlocks uint64
 	missingPages  int
 	stateless     bool                 // the disk has neither the whole log nor a sound checkpoint
@@ -58,7 +58,8 @@ func (b *backfill) step(r *Replica, now time.Time) {
 		b.sweepPages(r)
 	}
 	r.wake(b.nextSweep)
-	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && b.bridge.idle() {
+	b.hashes.plan(r, now)
+	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.hashes.fetcher) {
 		return
 	}
 	pace := r.pacer.pace(now)
@@ -72,12 +73,15 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	if !idle(b.blocks) {
 		b.blocks.step(now, min(pace, r.pacer.limit/blockFraction))
 	}
-	b.bridge.step(r, now, pace)
+	if !idle(b.hashes.fetcher) {
+		b.hashes.fetcher.step(now, min(pace, r.pacer.limit/blockFraction))
+	}
 }
 
 func idle(f *fetcher) bool { return f == nil || f.open == 0 }
 
-func within(bounds Span, spans []Span) (inside []Span) {
+// Within returns the parts of some spans that lie in another.
+func Within(bounds Span, spans []Span) (inside []Span) {
 	for _, span := range spans {
 		if span = (Span{max(span.First, bounds.First), min(span.Last, bounds.Last)}); span.First <= span.Last {
 			inside = append(inside, span)
@@ -101,10 +105,9 @@ func (b *backfill) sweepBlocks(r *Replica) {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {
-		b.blocks, b.bridge = nil, bridge{}
+		b.blocks = nil
 	} else if b.blocks == nil || b.roster != r.books.Roster.Hash {
 		b.blocks, b.roster = newFetcher(r, blockWindow, backfillTries), r.books.Roster.Hash
-		b.bridge.fetcher = nil // it has the former fleet
 		b.blocks.scouts = true // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}

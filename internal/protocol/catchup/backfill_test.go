@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -196,34 +195,9 @@ func (w *world) settlesOn(holes ...catchup.Span) {
 	}
 }
 
-func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
-	lost := catchup.Span{First: 37, Last: 37}
-	t.Run("that its successors name", func(t *testing.T) {
-		w := newWorld(t, 0, catchup.Config{})
-		w.restore(w.top(), time.Minute)
-		w.conduct = lacking(lost)
-		w.settlesOn(lost)
-		w.conduct = honest
-		w.complete(5 * time.Minute)
-	})
-	w := sealedOfOld().world(t, 0, catchup.Config{})
-	w.restore(w.top(), time.Minute)
-	w.conduct = lacking(lost)
-	w.pass(20 * time.Minute)
-	holes := w.disk.Holes()
-	if w.settlesOn(holes...); len(holes) != 1 || holes[0].Last != lost.Last {
-		t.Errorf("it has the holes %v", holes)
-	}
-	t.Run("below it", func(t *testing.T) {
-		expected.Require(t, slices.Equal(holes, []catchup.Span{lost}), "it has the holes %v", holes)
-	})
-	w.conduct = honest // whoever had it was only down
-	w.complete(5 * time.Minute)
-}
-
-// No manifest that peers hold names these blocks. At first, peers give a log of retired keys below them.
+// Under protocol 5 nobody is asked for hashes. At first, peers give a log of retired keys below them.
 func TestAncestryLeadsPastALostBlock(t *testing.T) {
-	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
+	n := testnet.New(testnet.Shape{Protocol: ledger.Protocol5, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
 	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
@@ -251,78 +225,6 @@ func TestAncestryLeadsPastALostBlock(t *testing.T) {
 			w.settlesOn(lost)
 			w.conduct = honest
 			w.complete(5 * time.Minute)
-		})
-	}
-}
-
-// Peers hold the manifests of blocks 37 to 47 and 49 to 59. The head names the first until the log goes on, and then the second.
-func TestBlocksBelowALostOneComeIfAManifestNamesThem(t *testing.T) {
-	for name, c := range map[string]struct {
-		lost   catchup.Span
-		goesOn bool
-	}{
-		"in a scan":               {lost: catchup.Span{First: 42, Last: 42}},
-		"after a scan":            {lost: catchup.Span{First: 48, Last: 48}},
-		"several":                 {lost: catchup.Span{First: 45, Last: 48}},
-		"in the scan before that": {lost: catchup.Span{First: 38, Last: 38}, goesOn: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, 0, catchup.Config{})
-			w.restore(w.top(), time.Minute)
-			if core := w.core(); c.goesOn {
-				next, err := core.state.Replay(w.committed[core.state.Height()+1].Block)
-				must(t, err)
-				core.out.Save, core.out.Committed = []wal.Record{&wal.Sealed{Block: next.Block}}, []chain.Committed{next}
-			}
-			w.conduct = lacking(c.lost)
-			w.settlesOn(c.lost)
-			if asked := count[*wire.GetManifest](w.asked); asked > 4 {
-				t.Errorf("it asked for %d manifests", asked)
-			}
-			w.conduct = honest
-			w.complete(5 * time.Minute)
-		})
-	}
-}
-
-// All peers withhold some blocks, and give a log of retired keys below them. They give that log's manifest, or the true one.
-func TestAManifestLeadsToNoForgery(t *testing.T) {
-	t.Run("latest", func(t *testing.T) { manifestLeadsToNoForgery(t, ledger.LatestProtocol, 4) }) // past fewer, ancestry leads
-	t.Run("protocol 3", func(t *testing.T) { manifestLeadsToNoForgery(t, ledger.Protocol3, 1) })
-}
-
-func manifestLeadsToNoForgery(t *testing.T, protocol ledger.Protocol, withheld uint64) {
-	n := testnet.New(testnet.Shape{Protocol: protocol, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
-	sealer, thieves := n.Sealer(), n.Sealer()
-	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
-	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
-		sealer.Seal()
-	}
-	truth, lie := pastOf(t, sealer), pastOf(t, thieves)
-	for name, manifests := range map[string]*past{"a false manifest": lie, "the true manifest": truth} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := truth.world(t, 0, catchup.Config{})
-			w.restore(w.top(), time.Minute)
-			hole, given := w.disk.Holes()[0], 0
-			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
-				switch m := answer.(type) {
-				case *wire.Manifest:
-					m.Manifest, given = manifests.committed[m.Manifest.Height].Manifest, given+1
-				case *wire.Blocks:
-					for i, b := range m.Blocks {
-						m.Blocks[i] = lie.committed[b.Header.Height].Block
-					}
-				}
-				return lacking(catchup.Span{First: hole.Last + 1 - withheld, Last: hole.Last})(peer, request, answer)
-			}
-			if w.pass(10 * time.Minute); given == 0 || w.events["false_source"] == 0 {
-				t.Errorf("%d manifests were given, with the events %v", given, w.events)
-			}
-			w.settlesOn(hole)
-			w.conduct = honest
-			w.complete(30 * time.Minute)
 		})
 	}
 }
@@ -362,6 +264,7 @@ func TestANewValidatorIsAskedForABlockThatNobodyHad(t *testing.T) {
 func TestAValidatorThatIsCutOffTakesNoForgeryBelowAGap(t *testing.T) {
 	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves := n.Sealer(), n.Sealer()
+	thieves.Start = thieves.Start.Add(time.Millisecond) // so that not even their first block is true
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
 	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
 		sealer.Seal()

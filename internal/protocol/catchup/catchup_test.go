@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -49,14 +50,18 @@ func TestRestoreThenBackfill(t *testing.T) {
 }
 
 func TestSameInputsGiveSameRequests(t *testing.T) {
+	sealed()
 	var runs [2]string
 	for i := range runs {
-		w := newWorld(t, 0, catchup.Config{})
-		w.restore(w.top(), time.Second)
-		w.complete(10 * time.Second)
-		for _, e := range w.asked {
-			runs[i] += fmt.Sprint(e.To, e.Message)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, catchup.Config{})
+			synctest.Wait() // the store's scrub, which would change what the disk lacks, rests from here on
+			w.restore(w.top(), time.Second)
+			w.complete(10 * time.Second)
+			for _, e := range w.asked {
+				runs[i] += fmt.Sprint(e.To, e.Message)
+			}
+		})
 	}
 	if runs[0] != runs[1] {
 		t.Fatal("two runs differ")

@@ -51,10 +51,10 @@ func (r *Replica) wanted(holes []Span) []Span {
 	if held := r.disk.Checkpoints(); len(held) > 0 {
 		coded.Safe = min(coded.Safe, max(held[0].First, 1)-1)
 	}
-	if holes = within(all, holes); coded.Origin == 0 || coded.Safe < coded.Origin || r.config.Retention.Whole {
+	if holes = Within(all, holes); coded.Origin == 0 || coded.Safe < coded.Origin || r.config.Retention.Whole {
 		return holes
 	}
-	return append(within(Span{1, coded.Origin - 1}, holes), within(Span{coded.Safe + 1, all.Last}, holes)...)
+	return append(Within(Span{1, coded.Origin - 1}, holes), Within(Span{coded.Safe + 1, all.Last}, holes)...)
 }
 
 // addCoded completes an answer that speaks of the blocks up to a height.
@@ -67,7 +67,7 @@ func (r *Replica) addCoded(answer *wire.Holdings, to wire.Peer, height uint64) {
 	if to.Role != wire.Validator && !r.config.Retention.Whole {
 		answer.Archived = min(answer.Archived, max(coded.Origin, 1)-1)
 	}
-	if answer.Origin = coded.Origin; coded.Origin > 0 && coded.Unchecked == 0 && !coded.PagesUnsettled && len(within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
+	if answer.Origin = coded.Origin; coded.Origin > 0 && coded.Unchecked == 0 && !coded.PagesUnsettled && len(Within(Span{coded.Next, height}, r.disk.Holes())) == 0 {
 		answer.Shared = height
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -42,19 +43,25 @@ type Disk interface {
 	DamagedChunks() []DamagedChunk
 	// PageHash returns the running hash of the profiles held for a page; zero if there are none.
 	PageHash(id wire.PageID) canon.Hash
+	// LackedHashes returns the proved nodes of the tree of header hashes whose children are not held, lowest level first.
+	LackedHashes() []hashtree.Subtree
 	// Backlog returns how many bytes of Keep still wait to be written.
 	Backlog() int
 
 	// These may wait for the disk. A Replica calls them while no validator runs, to resume a
-	// download. Otherwise it reads only the blocks on either side of a hole, and a checkpoint's last if a hole cannot be filled.
+	// download. Otherwise it reads only the blocks on either side of a hole, and a few hashes for each hole.
 
 	// Block returns the block at a height.
 	Block(height uint64) (*proof.Block, error)
+	// HeaderHash returns the hash of the header at a height, if the hashes that are held tie it to the head.
+	HeaderHash(height uint64) (_ canon.Hash, proved bool)
 	// Chunk returns a chunk of the checkpoint, complete or not, whose scan began at from.
 	Chunk(from uint64, index int) ([]byte, error)
 
 	// These are for Serve, and for a page that nobody has whole.
 
+	// Hashes returns nodes of the tree of header hashes, unchecked, with zeros for those that are not held.
+	Hashes(nodes []hashtree.Node) ([]canon.Hash, error)
 	// Manifest returns the manifest of the complete checkpoint at a height.
 	Manifest(height uint64) (*chain.Manifest, error)
 	// Page returns the profiles of a page's first count accounts, unless some may be missing. See Remains.
@@ -75,6 +82,8 @@ type Keep struct {
 	Blocks []*proof.Block
 	Pages  []*wire.Page
 	Chunks []chain.Chunk
+	// Hashes are nodes below those of LackedHashes. The disk keeps the ones that those prove.
+	Hashes []hashtree.Nodes
 	// Restored, if not nil, is the last block of a checkpoint that has been restored, with the Books
 	// and Epoch after it and the Manifest that completes the chunks. The next Committed follows it.
 	Restored *chain.Committed
@@ -87,5 +96,5 @@ type Keep struct {
 
 // Empty reports whether there is nothing to do.
 func (k *Keep) Empty() bool {
-	return len(k.Committed)+len(k.Blocks)+len(k.Pages)+len(k.Chunks) == 0 && !k.Restoring && k.Restored == nil && k.PruneBelow == 0
+	return len(k.Committed)+len(k.Blocks)+len(k.Pages)+len(k.Chunks)+len(k.Hashes) == 0 && !k.Restoring && k.Restored == nil && k.PruneBelow == 0
 }

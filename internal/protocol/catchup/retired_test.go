@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -311,14 +312,17 @@ func TestFalseBlocksBelowATrueCheckpointStopTheValidator(t *testing.T) {
 		for sealer.State.Height() < taken {
 			sealer.Seal()
 		}
-		w := pastOf(t, sealer).world(t, taken, catchup.Config{})
-		w.past = truth
-		w.peers, _ = truth.disk(t, truth.top())
-		w.core().out.Ahead, w.mayStop = w.verified(truth.top()), true
-		w.until("a stop", time.Minute, func() bool { return w.fatal != nil })
-		if !strings.Contains(w.fatal.Error(), fmt.Sprintf("differ at block %d:", taken)) {
-			t.Errorf("after %d false blocks it ended with %v", taken, w.fatal)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			w := pastOf(t, sealer).world(t, taken, catchup.Config{})
+			synctest.Wait() // the store's scrub, which would find them too, rests from here on
+			w.past = truth
+			w.peers, _ = truth.disk(t, truth.top())
+			w.core().out.Ahead, w.mayStop = w.verified(truth.top()), true
+			w.until("a stop", time.Minute, func() bool { return w.fatal != nil })
+			if !strings.Contains(w.fatal.Error(), fmt.Sprintf("differ at block %d:", taken)) {
+				t.Errorf("after %d false blocks it ended with %v", taken, w.fatal)
+			}
+		})
 	}
 }
 

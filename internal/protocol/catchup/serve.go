@@ -30,6 +30,8 @@ func Serves(m wire.Message) (request uint64, ok bool) {
 		return m.Request, true
 	case *wire.GetUpdates:
 		return m.Request, true
+	case *wire.GetHashes:
+		return m.Request, true
 	}
 	return 0, false
 }
@@ -77,6 +79,8 @@ func authorize(disk Disk, from wire.Peer, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.GetManifest:
 		own = true // it gets only its part, if the protocol can prove that
+	case *wire.GetHashes:
+		own = true // it gets every header anyway
 	case *wire.GetUpdates:
 		own = m.Processor == processor
 	case *wire.GetPage:
@@ -122,6 +126,9 @@ func read(disk Disk, from wire.Peer, m wire.Message) (wire.Message, error) {
 		return &wire.Page{Request: m.Request, ID: m.ID, Profiles: profiles}, err
 	case *wire.GetUpdates:
 		return readUpdates(disk, m)
+	case *wire.GetHashes:
+		hashes, err := disk.Hashes(m.Nodes)
+		return &wire.Hashes{Request: m.Request, Hashes: hashes}, err
 	}
 	return nil, ErrGone
 }

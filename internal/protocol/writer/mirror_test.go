@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -54,6 +56,10 @@ func (p *past) Block(height uint64) (*proof.Block, error) {
 		return nil, catchup.ErrGone
 	}
 	return p.sealer.Blocks[height-1], nil
+}
+
+func (p *past) Hashes(nodes []hashtree.Node) ([]canon.Hash, error) {
+	return testnet.Hashes(nodes, p.Height(), func(height uint64) *proof.Block { return p.sealer.Blocks[height-1] }), nil
 }
 
 // Page serves the first page of processor 0.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -79,6 +81,12 @@ func (r *reading) Chunk(from uint64, index int) ([]byte, error) {
 	data, err := r.Disk.Chunk(from, index)
 	r.charge(len(data))
 	return data, err
+}
+
+// Hashes counts a sector for each node, since they may lie far apart.
+func (r *reading) Hashes(nodes []hashtree.Node) ([]canon.Hash, error) {
+	r.charge(512 * len(nodes))
+	return r.Disk.Hashes(nodes)
 }
 
 // Page counts a whole page however few profiles are asked for, since the disk checks it whole.

@@ -265,11 +265,14 @@ func (c *catalog) delete(g *segment) error {
 	return errors.Join(c.dir.remove(g.name()+indexSuffix), c.dir.remove(g.name()))
 }
 
-// prune deletes the finished segments whose blocks are all from one height on, and below another.
-func (c *catalog) prune(first, height uint64) error {
+// between returns the finished segments whose blocks are all from one height on, and below another.
+func (c *catalog) between(first, height uint64) []*segment {
 	c.mu.Lock()
-	old := slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return !g.indexed || !g.summary.between(first, height) })
-	c.mu.Unlock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.segments), func(g *segment) bool { return !g.indexed || !g.summary.between(first, height) })
+}
+
+func (c *catalog) prune(old []*segment) error {
 	for _, g := range old {
 		if err := c.delete(g); err != nil {
 			return err

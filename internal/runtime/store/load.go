@@ -48,6 +48,11 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	if err := s.fail(s.protocol.raise(state.Roster().Protocol)); err != nil {
 		return nil, wal.Live{}, err
 	}
+	s.keeping.Lock()
+	if head, err := s.Block(state.Height()); err == nil && head.Header.Hash() == state.HeadHash() {
+		_ = s.fail(s.tree.advance(head)) // returned below
+	}
+	s.keeping.Unlock()
 	if recent := state.Recent(); state.Height() > s.Live().Height { // fetched blocks had outrun the write-ahead log
 		var records []wal.Record
 		if s.outdated(state) {

@@ -51,7 +51,7 @@ func (s *Store) GiveUp() error { return s.fail(s.root.at(s.root.join(givingUp)).
 
 // ownNames are the store's files and folders. The data folder may have others, such as its operator's.
 var ownNames = []string{
-	"log", "archive", "checkpoints", "coded-profiles", "network", "order", "profiles", "pruned", "pruned-fleet", "safe", "validator", "volumes",
+	"log", "archive", "checkpoints", "coded-profiles", treeName, "network", "order", "profiles", "pruned", "pruned-fleet", "safe", "validator", "volumes",
 }
 
 // finishGivingUp may be interrupted anywhere.

@@ -88,12 +88,15 @@ func (s *Store) startScrub(own lineage, loading time.Duration) {
 	s.background.Go(s.patrol)
 	s.background.Go(s.patrolCheckpoints)
 	s.background.Go(func() {
+		compared := map[uint64]bool{}
 		for s.pause(delay); s.Err() == nil; {
 			var blockErr, pageErr error
 			s.scrub.woke = time.Now()
+			hashErr := s.scrubHashes()
+			s.checkBelowHoles(compared)
 			blocks, blockErr = s.scrubBlocks(blocks, own)
 			pages, pageErr = s.scrubPages(pages)
-			err := errors.Join(blockErr, pageErr, s.scrubHoles(), s.stopIfUnknown(s.blocks.rescan()), s.resumPages())
+			err := errors.Join(hashErr, blockErr, pageErr, s.scrubHoles(), s.stopIfUnknown(s.blocks.rescan()), s.resumPages())
 			if err != nil && s.Err() == nil {
 				s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
 			}

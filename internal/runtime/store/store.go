@@ -4,6 +4,7 @@
 //	archive       one, if others pruned on this validator's word before history was coded
 //	checkpoints/  chunks and manifests, and the latest bookmark and waypoint
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
+//	header-hashes  the tree of all headers' hashes, which outlives their blocks
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	given-up-N/   all of this, as it was when a restart order gave up its last blocks
 //	order         the first bytes of the restart order that the write-ahead log's votes are under, once there is one
@@ -18,7 +19,7 @@
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
 //
-// Everything carries a checksum. Damage is never an error of the store as a whole: what is damaged is
+// Everything carries a checksum, or is a hash. Damage is never an error of the store as a whole: what is damaged is
 // simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed read is not
 // damage: nothing is deleted for it, and it is tried again. Nor is what has a sound checksum and does not decode: that
 // stops the store, as package format says. After a failed write nobody knows
@@ -90,6 +91,7 @@ type Store struct {
 	profileShelf shelf
 	protocol     protocolMark
 	blocks       *catalog
+	tree         tree
 	wal          walHead
 	history      *writer // for fetched blocks; nil until there are some
 	checkpoints  *checkpoints
@@ -169,6 +171,7 @@ func open(path string, options Options) (*Store, error) {
 
 // read learns what the folder holds, and changes nothing in it.
 func (s *Store) read(root folder) (err error) {
+	s.tree.dir = root
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
@@ -290,6 +293,7 @@ func (s *Store) release() {
 	}
 	s.wal.active.close()
 	s.history.close()
+	s.tree.close()
 	if s.checkpoints != nil {
 		s.checkpoints.close()
 	}

@@ -81,8 +81,8 @@ func TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing(t *testing.T) {
 		var variants [][]byte
 		if g, ok := parseSegment(disk.PathBase(path)); ok {
 			variants = laterFrames(t, g, data)
-		} else if cells := strings.Contains(path, "profiles") && disk.PathBase(path) != pagesName; !cells && !strings.HasSuffix(path, ".chunks") {
-			variants = laterValues(data) // cells and chunks have the versions of their index and manifest
+		} else if cells := strings.Contains(path, "profiles") && disk.PathBase(path) != pagesName; !cells && !strings.HasSuffix(path, ".chunks") && disk.PathBase(path) != treeName {
+			variants = laterValues(data) // cells and chunks have the versions of their index and manifest, and hashes prove themselves
 		}
 		for i, variant := range variants {
 			writeFile(t, disk, path, variant)

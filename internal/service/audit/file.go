@@ -85,25 +85,34 @@ func (f *File) Block(ctx context.Context, height uint64) (*proof.Block, error) {
 
 // readAhead reads the next block, and has it decoded meanwhile, since that hashes every entry.
 func (f *File) readAhead() {
-	raw, rawErr := readRecord(f.raw)
-	seal, sealErr := readRecord(f.seals)
-	decoded := sync.OnceValues(func() (*proof.Block, error) {
-		if rawEnded, sealsEnded := errors.Is(rawErr, io.EOF), errors.Is(sealErr, io.EOF); rawEnded && sealsEnded {
-			return nil, io.EOF
-		} else if rawEnded || sealsEnded {
-			return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
-		}
-		b := new(proof.Block)
-		if err := errors.Join(sealErr, canon.Decode(seal, canon.Func(b.CodeVotes))); err != nil {
-			return nil, fmt.Errorf("its seal: %w", err)
-		}
-		if err := canon.Decode(raw, canon.Func(b.CodeCanonical)); rawErr == nil {
-			return b, err
-		}
-		return b, rawErr
-	})
+	var raw, seal record
+	raw.data, raw.err = readRecord(f.raw)
+	seal.data, seal.err = readRecord(f.seals)
+	decoded := sync.OnceValues(func() (*proof.Block, error) { return decodeBlock(raw, seal) })
 	go func() { _, _ = decoded() }() // Block takes the result
-	f.ahead, f.next, f.stopped = append(f.ahead, decoded), f.next+1, rawErr != nil || sealErr != nil
+	f.ahead, f.next, f.stopped = append(f.ahead, decoded), f.next+1, raw.err != nil || seal.err != nil
+}
+
+// record is what readRecord returned.
+type record struct {
+	data []byte
+	err  error
+}
+
+func decodeBlock(raw, seal record) (*proof.Block, error) {
+	if rawEnded, sealsEnded := errors.Is(raw.err, io.EOF), errors.Is(seal.err, io.EOF); rawEnded && sealsEnded {
+		return nil, io.EOF
+	} else if rawEnded || sealsEnded {
+		return nil, fmt.Errorf("%w: the block or its seal is missing", canon.ErrMalformed)
+	}
+	b := new(proof.Block)
+	if err := errors.Join(seal.err, canon.Decode(seal.data, canon.Func(b.CodeVotes))); err != nil {
+		return nil, fmt.Errorf("its seal: %w", err)
+	}
+	if err := canon.Decode(raw.data, canon.Func(b.CodeCanonical)); raw.err == nil {
+		return b, err
+	}
+	return b, raw.err
 }
 
 func (f *File) seek(ctx context.Context, height uint64) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 const (
@@ -37,8 +38,9 @@ type Seek struct {
 	old    env.Cursor // the highest that is known to be old enough; at first, genesis
 	stride uint64
 
-	probe    *Fetch // nil between two
-	answered bool   // some probe has been, so head is no great lie
+	probe          *Fetch        // nil between two
+	first, oldSeal *proof.Sealed // of the first probe that was answered, and of old
+	answered       bool          // some probe has been, so head is no great lie
 
 	witness   *Witness
 	comparing *comparison // nil until it has begun
@@ -66,7 +68,7 @@ func (s *Seek) compared() bool {
 		return true
 	}
 	if s.comparing == nil {
-		s.comparing = s.witness.compareWith(top)
+		s.comparing = s.witness.compareWith(top, s.oldSeal, s.first)
 	}
 	return s.comparing.step() && !s.env.Stopped()
 }
@@ -138,10 +140,10 @@ func (s *Seek) askFor(height uint64) {
 			return err
 		}
 		if !s.answered {
-			s.present = min(s.present, at.Time)
+			s.present, s.first = min(s.present, at.Time), &answer.Updates[0].Sealed
 		}
 		if at.Time <= s.present-int64(s.retention) && !s.owes(at, s.present) {
-			s.old = at
+			s.old, s.oldSeal = at, &answer.Updates[0].Sealed
 		} else {
 			s.young = height
 		}

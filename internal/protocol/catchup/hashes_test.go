@@ -1,21 +1,25 @@
 package catchup_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // twoLogs returns a validator that has restored a checkpoint of the first. The second has the same keys.
 func twoLogs(t *testing.T, protocol ledger.Protocol) (w *world, sealer, thieves *testnet.Sealer) {
 	n := testnet.New(testnet.Shape{Protocol: protocol, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch})
 	sealer, thieves = n.Sealer(), n.Sealer()
+	thieves.Start = thieves.Start.Add(time.Millisecond) // so that not even their first block is true
 	thieves.Seal(thieves.Traffic(1).Transfers(1, 1)...)
 	for sealer.Begin(); sealer.State.Height() < 80; thieves.Seal() {
 		sealer.Seal()
@@ -41,12 +45,98 @@ func (w *world) goOn(sealer *testnet.Sealer, d time.Duration) {
 	}
 }
 
-func TestSealsLeadPastLostBlocksWhileTheLogGoesOn(t *testing.T) {
-	for protocol, lost := range map[ledger.Protocol]catchup.Span{ledger.Protocol3: {First: 37, Last: 37}, ledger.LatestProtocol: {First: 23, Last: 40}} {
-		w, sealer, _ := twoLogs(t, protocol)
-		w.conduct = lacking(lost)
-		w.goOn(sealer, 30*time.Minute)
-		w.settlesOn(lost)
+// The log stands still meanwhile.
+func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
+	for _, lost := range []catchup.Span{{First: 37, Last: 37}, {First: 38, Last: 38}, {First: 42, Last: 42}, {First: 48, Last: 48}, {First: 45, Last: 48}, {First: 23, Last: 40}, {First: 2, Last: 50}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			t.Parallel()
+			w, _, _ := twoLogs(t, ledger.LatestProtocol)
+			w.conduct = lacking(lost)
+			w.settlesOn(lost)
+			w.conduct = honest // whoever had it was only down
+			w.complete(5 * time.Minute)
+		})
+	}
+}
+
+// The tree has zeros for those headers.
+func TestALostBlockOfProtocol3HoldsUpNoOthers(t *testing.T) {
+	w, _, givenUp := twoLogs(t, ledger.Protocol3)
+	lost := catchup.Span{First: 37, Last: 37}
+	w.conduct = only(giving(givenUp, lost.Last), lacking(lost))
+	w.pass(5 * time.Minute)
+	holes := w.disk.Holes()
+	if w.settlesOn(holes...); len(holes) != 1 || holes[0].Last != lost.Last {
+		t.Errorf("it has the holes %v", holes)
+	}
+	w.conduct = honest
+	w.complete(30 * time.Minute)
+	expected.Require(t, holes[0] == lost, "it had the holes %v", holes)
+}
+
+// Programs that speak only protocol 5 could not decode the question.
+func TestNobodyIsAskedForHashesUnderProtocol5(t *testing.T) {
+	w, _, _ := twoLogs(t, ledger.Protocol5)
+	w.complete(time.Minute)
+	if asked := count[*wire.GetHashes](w.asked); asked > 0 {
+		t.Errorf("it asked %d times", asked)
+	}
+}
+
+func (w *world) knowsEveryHash() {
+	w.t.Helper()
+	w.until("the last hash", 10*time.Minute, func() bool { return len(w.disk.LackedHashes()) == 0 })
+	for height := range w.disk.Height() {
+		if hash, proved := w.disk.HeaderHash(height + 1); !proved || hash != w.head(height+1).Header.Hash() {
+			w.t.Fatalf("it has the hash %v for header %d", hash, height+1)
+		}
+	}
+}
+
+// Nobody gives a block. One peer has true hashes, one gives only the top of each subtree, and one gives false ones below that.
+func TestAWipedValidatorGetsEveryHashWithoutTheBlocks(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{Protocol: ledger.LatestProtocol, Committees: 1, Size: 4, EpochRounds: 100, Edit: everyEpoch}).Sealer()
+	for sealer.Begin(); sealer.State.Head().Header.Checkpoint.Height < 600; {
+		sealer.Seal()
+	}
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+	w.restore(w.top(), time.Minute)
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		m, ok := answer.(*wire.Hashes)
+		if !ok {
+			return refuse(peer, request, answer)
+		}
+		for i := 3; i < len(m.Hashes) && peer < 3; i++ {
+			m.Hashes[i] = canon.Hash{byte(peer - 1)}
+		}
+		return m, time.Duration(peer) * prompt
+	}
+	w.knowsEveryHash()
+}
+
+// All peers withhold a block, and give a log of retired keys below it. They give that log's hashes, or the true ones.
+func TestHashesLeadToNoForgery(t *testing.T) {
+	for _, falseHashes := range []bool{true, false} {
+		t.Run(fmt.Sprint("false hashes ", falseHashes), func(t *testing.T) {
+			t.Parallel()
+			w, _, thieves := twoLogs(t, ledger.LatestProtocol)
+			hole, given := w.disk.Holes()[0], 0
+			w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+				if m, ok := answer.(*wire.Hashes); ok {
+					if given++; falseHashes {
+						m.Hashes = testnet.Hashes(request.(*wire.GetHashes).Nodes, w.top(), func(h uint64) *proof.Block { return thieves.Blocks[h-1] })
+					}
+				}
+				return giving(thieves, hole.Last)(peer, request, answer)
+			}
+			if w.pass(10 * time.Minute); given == 0 || w.events["false_source"] == 0 {
+				t.Errorf("%d answers had hashes, with the events %v", given, w.events)
+			}
+			w.settlesOn(hole)
+			w.conduct = honest
+			w.complete(30 * time.Minute)
+			w.knowsEveryHash()
+		})
 	}
 }
 
@@ -77,33 +167,35 @@ func only(first, others conduct) conduct {
 // The scheme has given up the other log, whose seals are as true as this one's.
 func TestALiarFillsNoHoleFromALogThatWasGivenUp(t *testing.T) {
 	lost := catchup.Span{First: 23, Last: 40}
-	for _, protocol := range []ledger.Protocol{ledger.Protocol3, ledger.LatestProtocol} {
-		w, sealer, givenUp := twoLogs(t, protocol)
-		w.conduct = only(giving(givenUp, lost.Last), lacking(lost))
-		w.goOn(sealer, 30*time.Minute)
-		w.settlesOn(lost)
-	}
+	w, sealer, givenUp := twoLogs(t, ledger.LatestProtocol)
+	w.conduct = only(giving(givenUp, lost.Last), lacking(lost))
+	w.goOn(sealer, 30*time.Minute)
+	w.settlesOn(lost)
 }
 
 func TestBlocksBelowALostOneComeFromTheirOnlyHolder(t *testing.T) {
-	w, sealer, _ := twoLogs(t, ledger.Protocol3)
+	w, sealer, _ := twoLogs(t, ledger.LatestProtocol)
 	lost := catchup.Span{First: 37, Last: 37}
 	w.conduct = only(lacking(lost), lacking(catchup.Span{First: 1, Last: lost.Last}))
 	w.goOn(sealer, 10*time.Minute)
-	expected.Require(t, w.disk.Holes()[0] == lost, "it has the holes %v", w.disk.Holes())
+	if holes := w.disk.Holes(); holes[0] != lost {
+		t.Errorf("it has the holes %v", holes)
+	}
 }
 
 // The forgeries come while the validator is cut off, and has not heard that their keys have been replaced.
-func TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce(t *testing.T) {
-	w, sealer, thieves := twoLogs(t, ledger.Protocol3)
-	var amendment ledger.Amendment
+func TestRetiredKeysFillNoHole(t *testing.T) {
+	w, sealer, thieves := twoLogs(t, ledger.LatestProtocol)
 	for id := ledger.ValidatorID(1); id < 4; id++ {
 		v, _, _ := w.Validator(100 + int(id))
 		v.Operator, v.Region = w.Roster.Validators[id].Operator, w.Roster.Validators[id].Region
-		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: v})
+		amendment := ledger.Amendment{Validators: []ledger.Change{{ID: id, Validator: v}}}
+		sealer.Seal(sealer.Writer(0).Bundle(w.Approve(sealer.State.Roster(), ledger.KeyOf(uint64(id)), &amendment)))
+		sealer.EndEpoch()
+		sealer.EndEpoch()
 	}
-	for sealer.Seal(sealer.Writer(0).Bundle(w.Approve(w.Roster, ledger.KeyOf(1), &amendment))); len(sealer.State.Roster().Amendments) == 0; {
-		sealer.Seal()
+	if enacted := len(sealer.State.Roster().Amendments); enacted != 3 {
+		t.Fatalf("%d keys have been replaced", enacted)
 	}
 	lost := catchup.Span{First: 37, Last: 37}
 	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// Donor is somewhere to take old blocks from. Nothing of it is believed.
+type Donor struct {
+	Name string
+	// Block is asked for heights in descending order. Its error wraps catchup.ErrGone or catchup.ErrFuture if it does not have one.
+	Block func(height uint64) (*proof.Block, error)
+}
+
+// Import says what to fill a store's holes from.
+type Import struct {
+	// Roster is the one in force after the loaded state.
+	Roster  *ledger.Roster
+	Scheme  keys.Scheme
+	Heights catchup.Span
+	// Folders are other validators'. They are only read, and give whole blocks, shares and hashes.
+	Folders []string
+	Donors  []Donor
+}
+
+// Imported is what came of an Import.
+type Imported struct {
+	Blocks uint64
+	// Missing are the holes that are left among the heights.
+	Missing []catchup.Span
+	// Faults has the first reason, for each donor, why it could not give one of those that it may have.
+	Faults []error
+}
+
+// Import fills holes with the blocks that hashes tie to the head. Call it after Load.
+func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
+	im := &importer{Store: s, from: from, faults: map[string]error{}}
+	defer im.close()
+	if err := im.openFolders(); err != nil {
+		return Imported{}, err
+	}
+	var err error
+	for _, hole := range slices.Backward(catchup.Within(from.Heights, s.Holes())) {
+		err = cmp.Or(err, im.fill(ctx, hole))
+	}
+	err = cmp.Or(err, im.keep(), s.Flush(), s.fail(s.tree.sync()))
+	im.done.Missing = catchup.Within(from.Heights, s.Holes())
+	return im.done, err
+}
+
+type importer struct {
+	*Store
+	from    Import
+	folders []*Store
+	faults  map[string]error
+	batch   []*proof.Block
+	bytes   int
+	done    Imported
+}
+
+// inspect learns another folder's blocks, shares and hashes. It takes no lock, and changes nothing there.
+func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err error) {
+	root := folder{s.tree.dir.fs, path, new(sync.Map)}
+	if _, err := root.fs.Stat(root.join("log")); err != nil {
+		return nil, fmt.Errorf("it is not a validator's data_dir: %w", err)
+	}
+	other := &Store{log: slog.New(slog.DiscardHandler), stopped: make(chan struct{})}
+	if err := cmp.Or(other.network.open(root, "network"), other.open(other, root, "volumes")); err != nil {
+		return nil, err
+	}
+	if marked := other.network.value.Load(); marked != 0 && marked != markOf(founding) {
+		return nil, fmt.Errorf("%w another network", ErrMisplaced)
+	}
+	if other.blocks, err = openCatalog(root, other.log); err == nil && other.blocks.newest != nil {
+		_, err = other.blocks.learnByScan(other.blocks.newest, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if file, err := root.fs.Open(root.join(treeName)); err == nil {
+		other.tree.file = file
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return other, nil
+}
+
+// openFolders takes their hashes, and makes donors of their blocks and then of their shares.
+func (im *importer) openFolders() error {
+	disks, sources := []shares.Disk{im.Store}, []hashtree.Source{im.ownHashes()}
+	for _, path := range im.from.Folders {
+		other, err := im.inspect(path, im.from.Roster)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		im.folders, disks, sources = append(im.folders, other), append(disks, other), append(sources, other.tree.children)
+		im.from.Donors = append(slices.Clip(im.from.Donors), Donor{path, func(height uint64) (*proof.Block, error) {
+			b, err := other.Block(height)
+			if err != nil && other.MayHideBlocks() {
+				return nil, catchup.ErrUnread
+			}
+			return b, err
+		}})
+	}
+	if code, ok := shares.CodeOf(im.from.Roster.Genesis); ok {
+		for i, other := range im.folders {
+			im.from.Donors = append(im.from.Donors, Donor{"the shares of " + im.from.Folders[i], code.NewSalvage(other, disks).Block})
+		}
+	}
+	all := func(hashtree.Node) bool { return true }
+	return im.fail(im.tree.mend(im.tree.openings(all), all, sources...))
+}
+
+func (im *importer) close() {
+	for _, other := range im.folders {
+		other.tree.close()
+	}
+}
+
+// fill goes down a hole, since each block names the one before.
+func (im *importer) fill(ctx context.Context, hole catchup.Span) error {
+	var above *proof.Header
+	if b, err := im.Block(hole.Last + 1); err == nil {
+		if hash, proved := im.HeaderHash(hole.Last); !proved || hash == b.Header.Previous {
+			above = &b.Header
+		}
+	}
+	for height := hole.Last; height >= hole.First; height-- {
+		if err := cmp.Or(ctx.Err(), im.Err()); err != nil {
+			return err
+		}
+		b := im.find(height, above)
+		if above = nil; b == nil {
+			continue
+		}
+		above, im.batch, im.bytes = &b.Header, append(im.batch, b), im.bytes+catchup.BlockSize(b)
+		if im.bytes >= syncBytes {
+			if err := im.keep(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (im *importer) keep() error {
+	k := &catchup.Keep{Blocks: im.batch}
+	im.batch, im.bytes, im.done.Blocks = nil, 0, im.done.Blocks+uint64(len(k.Blocks))
+	return cmp.Or(im.fail(im.protocol.keeping(k)), im.write(k))
+}
+
+// find returns the true block at a height, or nil. Above is the next header, or nil if that is not at hand.
+func (im *importer) find(height uint64, above *proof.Header) *proof.Block {
+	failures := make([]error, len(im.from.Donors))
+	for i, donor := range im.from.Donors {
+		b, err := donor.Block(height)
+		if err == nil {
+			err = im.admit(height, b, above)
+		}
+		if failures[i] = err; err == nil {
+			return b
+		}
+	}
+	for i, donor := range im.from.Donors {
+		if undecided(failures[i]) && im.faults[donor.Name] == nil {
+			im.faults[donor.Name] = failures[i]
+			im.done.Faults = append(im.done.Faults, fmt.Errorf("%s: block %d: %w", donor.Name, height, failures[i]))
+		}
+	}
+	return nil
+}
+
+var (
+	errOtherLog = errors.New("it is not the block that this validator's log has there")
+	errUnproved = errors.New("no hash leads to it from this validator's log, since later blocks are missing")
+)
+
+func (im *importer) admit(height uint64, b *proof.Block, above *proof.Header) error {
+	var want, votes canon.Hash
+	if above != nil {
+		want, votes = above.Previous, above.ParentVotes
+	} else if err := cmp.Or(im.keep(), im.fail(im.tree.offer(hashtree.Named(b)))); err != nil { // the blocks may prove more hashes
+		return err
+	} else if want, _ = im.HeaderHash(height); want.IsZero() {
+		return errUnproved
+	}
+	if b.Header.Hash() != want {
+		return errOtherLog
+	}
+	if err := b.Check(); err != nil || b.Votes().Hash() == votes {
+		return err
+	}
+	return b.Verify(im.from.Scheme, chain.RosterOf(im.from.Roster, &b.Header))
+}
