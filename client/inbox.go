@@ -42,6 +42,9 @@ func bulkOf(entries []ledger.Entry) (bytes int64) {
 // Backlog counts one user's unanswered entries. While the log is slow, a user is refused for its own backlog and not for
 // another's: see Options.MaxPending. The zero value is ready for use.
 type Backlog struct {
+	// User, if it is set before the first submission, lets Revoke withdraw the backlog. See Options.Revocations.
+	User ledger.User
+
 	entries, bulk atomic.Int64
 	withdrawn     atomic.Bool
 }

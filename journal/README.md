@@ -484,6 +484,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [False returns held up all of a payee's events](bug-291-false-returns-hold-up-events.md)
 - [301: long lists got 414 behind nginx](bug-301-long-lists-behind-nginx.md)
 - [A waiting transfer was logged after its token was revoked](bug-304-transfer-outlives-its-token.md)
+- [A token's revocation has a position in the log](revocations-in-the-log.md): a claim names the token, and the next generation puts it in force.
 - [405: a command that could not print hid the key that it had paid](bug-405-a-failed-print-hid-the-key.md)
 - [A gateway of e0575b3 pays what a newer one has rejected](bug-414-older-gateway-pays-a-rejected-payment.md)
 - [415: a disk that e0575b3 had rebuilt was doubted at the next upgrade](bug-415-rebuilt-disk-is-doubted.md)

@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: e0575b3. Status: current.
 
+*A revocation now [reaches such a mount through the log](revocations-in-the-log.md).*
+
 **Found by** a model that checked the promises.
 
 **How it showed.** The file was emptied, and a caller went on paying.
@@ -12,8 +14,8 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 
 A file of authorities that was mounted by itself, and replaced outside, also stayed trusted. It is now read as the token file is, by `internal/runtime/mounted`, and callers get 503.
 
-**One case stays open.** A mount resolves a symbolic link once. If the link outside is then pointed elsewhere and the old file stays, the gateway has the same bytes, the same `stat` and the same line of `mountinfo` as if nothing had happened.
-`TestARevocationReachesAMountWhoseLinkHasChanged` checks that, and is expected to fail on the token. These ways around it were weighed, and not built:
+**One case stayed open.** A mount resolves a symbolic link once. If the link outside is then pointed elsewhere and the old file stays, the gateway has the same bytes, the same `stat` and the same line of `mountinfo` as if nothing had happened.
+`TestARevocationReachesAMountWhoseLinkHasChanged` checks that, and was expected to fail on the token. These ways around it were weighed, and not built:
 
 | Way | Why not |
 |---|---|

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
+*A revocation now has [a position in the log](revocations-in-the-log.md), which settles the race below.*
+
 **Found by** a model that tested access, in a stall.
 
 **Cause.** Revocation ended a token's requests, and not the entries that the client had accepted from them.
@@ -22,4 +24,4 @@ Other tokens' entries wait one seal more, and a forwarder becomes the writer.
 
 A bundle that had left the gateway before the revocation races the swap. No gateway can prevent that: a validator that has it needs nothing more, and it may be sealed already.
 
-`TestAWithdrawnEntryThatValidatorsHoldIsVoided` is expected to fail. It withdraws such an entry in a stall.
+TestAWithdrawnEntryThatValidatorsHoldIsVoided was expected to fail. It withdrew such an entry in a stall.

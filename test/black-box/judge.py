@@ -420,6 +420,7 @@ class Judge:
         rejectable = self.identifiers()
         answered = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
         rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
+        revocations = tuple("-7e70-beed-" + x["id"] for x in self.lines["revocation"])
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
         keys, amendments, claims, due = {key for key, _ in sent}, Counter(x.get("entry", "amend") for x in self.lines["amendment"]), [], 0
         marked: set[tuple[str, ...]] = set()
@@ -432,7 +433,7 @@ class Judge:
             return first
         for e in self.log:
             kind, p, key = e["kind"], e["processor"], number(e["key"])
-            if kind in ("generation", "lapse"):
+            if kind in ("generation", "lapse") or kind == "claim" and not e["linked"] and e["key"].endswith(revocations):
                 continue
             if kind == "claim":
                 claims.append(e)

@@ -898,6 +898,7 @@ def tokens(r):
         other.start()
         works = lambda: fetch(other.url + "/v1/status", token=token)[0]
         assert until(lambda: works() == 200, 20), "the gateway of another user did not start"
+        net.revoking("gone", grants)
         done = subprocess.run([net.binary, "token", "revoke", "gone", "--token-file", grants], umask=0o077, capture_output=True)
         time.sleep(2.5)
         s.claim("P14", done.returncode or works() == 401, "a token that was revoked under umask 077 still works after 2.5 s")

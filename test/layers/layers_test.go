@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/lab/devnet"},
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/service/payfile", "internal/lab/liar"},
 	{gateway + "server"},
-	{gateway + "messages", gateway + "reads", gateway + "events", gateway + "rotation", gateway + "webhooks"},
+	{gateway + "messages", gateway + "reads", gateway + "events", gateway + "rotation", gateway + "revocation", gateway + "webhooks"},
 	{gateway + "payments"},
 	{gateway + "view", gateway + "admission", gateway + "forms"},
 	{gateway + "call", gateway + "memos", gateway + "accesslog"},

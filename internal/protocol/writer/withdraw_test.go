@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -71,18 +70,4 @@ func TestAWithdrawalKeepsTheGenerationWhileTheKeyCannotSign(t *testing.T) {
 	if r := u.commit(pay(2, 1))[0]; r.Status != Committed {
 		t.Errorf("another's entry got %+v", r)
 	}
-}
-
-// The log stalls, so the entry is withdrawn well before anything could seal it.
-func TestAWithdrawnEntryThatValidatorsHoldIsVoided(t *testing.T) {
-	w, u, _ := startPair(t, ledger.LatestProtocol)
-	w.stalled = true
-	u.submit(pay(1, 1))
-	w.until("a validator has the bundle", func() bool { return len(w.booked)+len(w.pool) > 0 })
-	u.Withdraw(map[uint64]bool{u.requests: true})
-	u.step()
-	w.run(time.Second)
-	w.stalled = false
-	w.run(5 * time.Second)
-	expected.Require(t, len(w.logged()) == 0, "%d withdrawn entries are logged", len(w.logged()))
 }

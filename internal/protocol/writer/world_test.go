@@ -83,9 +83,12 @@ type user struct {
 	verifies  int
 	answering time.Duration // real time, in the Steps that gave answers
 
+	beforeStep func() // or nil
+
 	results  map[uint64][]Result
 	replies  map[uint64]Reply
 	news     []News
+	revoked  []ledger.User
 	verified []*proof.Update // the latest few
 	sent     []wire.Envelope
 	asked    []*wire.GetUpdates
@@ -217,6 +220,9 @@ func (w *world) sealRound() {
 }
 
 func (u *user) step() {
+	if u.beforeStep != nil {
+		u.beforeStep()
+	}
 	var effects Effects
 	began := time.Now()
 	effects, u.wakeAt = u.Step(u.world.now.Add(u.world.clockError))
@@ -232,6 +238,7 @@ func (u *user) step() {
 	if u.dials = cmp.Or(effects.Reach, u.dials); effects.Roster != nil {
 		u.known, u.knownSince = effects.Roster, effects.Since
 	}
+	u.revoked = append(u.revoked, effects.Revoked...)
 	for _, r := range effects.Replies {
 		u.replies[r.Request] = r
 	}

@@ -34,6 +34,6 @@ func (g *gateway) openDeputy(keyFile *rotation.KeyFile, stored client.Cursor, se
 	return client.Open(client.Options{
 		Genesis: g.Genesis, Processor: g.Processor, Key: key, NextKey: next, Landmark: landmark, Addresses: g.Addresses, Dial: g.Dial,
 		Index: sealedIndex{index, seals}, Horizon: min(cmp.Or(g.Horizon, deputy.Horizon), deputy.Horizon),
-		MaxPending: g.MaxPending, Forward: g.Forward, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
+		MaxPending: g.MaxPending, Forward: g.Forward, Revocations: g.revoked, MemoKeys: memoKeys, Logger: g.Logger.With("client", "deputy"),
 	})
 }

@@ -167,7 +167,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 	who := g.byToken[grant.Hash]
 	if who == nil {
 		who = &caller{grant, g.pool.NewShare(grant.Name), g}
-		g.byToken[grant.Hash] = who
+		who.backlog.User, g.byToken[grant.Hash] = grant.ID(), who
 	}
 	c := r.Context().Value(connKey{}).(net.Conn)
 	if v := g.visits[c]; v == nil || v.caller != who {

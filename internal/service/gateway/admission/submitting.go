@@ -37,6 +37,9 @@ func Submitting(ctx context.Context, entries ...ledger.Entry) error {
 		return errNoCaller
 	}
 	for i := range entries {
+		if _, marked := entries[i].Key.Revokes(); marked && entries[i].Kind == ledger.Claim { // or a token could revoke others
+			return api.Problemf(api.InvalidParameter, "the key %s has the form that is kept for revocations; use another", entries[i].Key)
+		}
 		if scope := scopeOf(entries[i].Kind); i == 0 || scope != scopeOf(entries[i-1].Kind) {
 			if p := authorize(scope); p != nil {
 				return p

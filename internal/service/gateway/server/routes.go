@@ -77,6 +77,8 @@ func (s *Server) routes(r router) {
 		"Stop or allow the debits of accounts", s.Payments.Submitter(forms.Freezes))
 	post[api.Rotation](administer, "/v1/rotations", "rotateKey",
 		"Replace the processor's long-term key with a fresh one", s.Rotation.Rotate)
+	post[api.Revocation](administer, api.RevocationsPath, "revokeToken",
+		"Revoke a token at all of your gateways, from a position in the log", s.Revocation.Revoke)
 	post[api.Issues](administer, "/v1/issues", "issue",
 		"Create money (the clearing authority only)", s.Payments.Submitter(forms.Issues))
 	post[api.Embargoes](administer, "/v1/embargoes", "embargo",

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/reads"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/revocation"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/rotation"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 )
@@ -31,12 +32,13 @@ type Server struct {
 	View *view.View
 	Gate *admission.Gate
 
-	Payments *payments.Service
-	Reads    *reads.Service
-	Events   *events.Service
-	Messages *messages.Service
-	Rotation *rotation.Service
-	Metrics  http.Handler
+	Payments   *payments.Service
+	Reads      *reads.Service
+	Events     *events.Service
+	Messages   *messages.Service
+	Rotation   *rotation.Service
+	Revocation *revocation.Service
+	Metrics    http.Handler
 
 	AccessLog *accesslog.File // or nil
 

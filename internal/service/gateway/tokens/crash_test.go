@@ -35,7 +35,7 @@ func TestATornWriteHarmsNoOtherToken(t *testing.T) {
 		}
 		return nil
 	})
-	must(t, Revoke(path, "stolen"))
+	must(t, revoke(path, "stolen"))
 	_, err = Add(path, "stolen", Read)
 	must(t, err)
 }
@@ -51,10 +51,10 @@ func TestARepeatedRevocationReachesTheDisk(t *testing.T) {
 				onDisk = after
 				return nil
 			})
-			if Revoke(path, "stolen") == nil {
+			if revoke(path, "stolen") == nil {
 				t.Error("a failed write is not reported")
 			}
-			if err := Revoke(path, "stolen"); strings.Contains(onDisk, "stolen") {
+			if err := revoke(path, "stolen"); err != nil || strings.Count(onDisk, "stolen") != 1 || len(revokedIn(onDisk)["stolen"]) != 1 {
 				t.Errorf("the repeat gives %v, and the disk has %q", err, onDisk)
 			}
 		})

@@ -18,6 +18,9 @@ const patience = 5 * time.Second
 
 // Set is the tokens of a file, as it was last read. One goroutine may call Reload while any number read.
 type Set struct {
+	// Revoked, if it is set before the first use, has tokens that are refused whatever the file says.
+	Revoked *Revoked
+
 	file mounted.File
 	late chan *reading // if not nil, a read is under way
 	last atomic.Pointer[reading]
@@ -52,6 +55,11 @@ func (s *Set) Reload() error {
 		next = s.readInTime()
 	}
 	s.last.Store(next)
+	for _, ids := range revokedIn(next.text) {
+		for i := 0; s.Revoked != nil && i < len(ids); i++ {
+			s.Revoked.Want(ids[i])
+		}
+	}
 	return next.err
 }
 
@@ -101,8 +109,17 @@ func (s *Set) Find(header string) (*Grant, error) {
 		return nil, nil
 	}
 	last := s.last.Load()
-	return last.grants[sha256.Sum256([]byte(strings.TrimSpace(token)))], last.err
+	return s.unlessRevoked(last.grants[sha256.Sum256([]byte(strings.TrimSpace(token)))]), last.err
 }
 
 // ByHash returns the grant of the token with a hash, or nil.
-func (s *Set) ByHash(hash [sha256.Size]byte) *Grant { return s.last.Load().grants[hash] }
+func (s *Set) ByHash(hash [sha256.Size]byte) *Grant {
+	return s.unlessRevoked(s.last.Load().grants[hash])
+}
+
+func (s *Set) unlessRevoked(g *Grant) *Grant {
+	if g != nil && s.Revoked != nil && s.Revoked.Has(g.ID()) {
+		return nil
+	}
+	return g
+}

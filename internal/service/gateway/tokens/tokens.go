@@ -4,6 +4,10 @@
 //
 //	checkout read,pay sha256:9f86d081…
 //
+// A revoked token leaves a comment with its name and its ID, which is the beginning of that hash.
+//
+//	# revoked checkout 9f86d081884c
+//
 // The token itself is shown once, when it is made, and is stored nowhere. It is 130 random bits, so a fast
 // hash protects it as well as a slow one would.
 package tokens
@@ -17,6 +21,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Scope is a group of calls. No scope implies another.
@@ -38,6 +44,9 @@ type Grant struct {
 	Scopes []Scope           `json:"scopes"`
 	Hash   [sha256.Size]byte `json:"-"`
 }
+
+// ID names the token in the log.
+func (g *Grant) ID() ledger.User { return ledger.User(g.Hash[:]) }
 
 // Allows reports whether the token has a scope.
 func (g *Grant) Allows(scope Scope) bool { return slices.Contains(g.Scopes, scope) }
@@ -101,6 +110,22 @@ func Parse(text string) ([]Grant, error) {
 		grants = append(grants, grant)
 	}
 	return grants, nil
+}
+
+const revokedPrefix = "# revoked "
+
+// revokedIn returns the IDs in a token file's comments on revoked tokens, by name.
+func revokedIn(text string) map[string][]ledger.User {
+	revoked := map[string][]ledger.User{}
+	for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
+		rest, marked := strings.CutPrefix(strings.TrimSpace(line), revokedPrefix)
+		if words := wordsOf(rest); marked && len(words) == 2 {
+			if id, err := ledger.ParseUser(words[1]); err == nil {
+				revoked[words[0]] = append(revoked[words[0]], id)
+			}
+		}
+	}
+	return revoked
 }
 
 // wordsOf ends a line at its first zero byte, which is what a crash leaves of text that was being appended.

@@ -42,7 +42,7 @@ func TestAFileRecognisesTokensThatItDoesNotHold(t *testing.T) {
 		}
 	}
 
-	must(t, Revoke(path, "reader"))
+	must(t, revoke(path, "reader"))
 	must(t, set.Reload())
 	if admits(set, "Bearer "+reader) || !admits(set, "Bearer "+payer) {
 		t.Error("after a revocation, the set is not as the file has it")

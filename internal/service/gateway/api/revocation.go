@@ -1,0 +1,14 @@
+package api
+
+// RevocationsPath is the call that revokes a token in the log.
+const RevocationsPath = "/v1/revocations"
+
+// Revocation is its body.
+type Revocation struct {
+	TokenID string `json:"token_id" doc:"The first 12 hexadecimal digits of the token's SHA-256 hash, which the token file has."`
+}
+
+// Revoked is its answer.
+type Revoked struct {
+	Position uint64 `json:"position" doc:"Nothing that was submitted with the token is logged after it."`
+}

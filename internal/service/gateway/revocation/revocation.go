@@ -1,0 +1,93 @@
+// Package revocation gives a token's revocation its position in the log, from which all of the processor's gateways obey it.
+package revocation
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	checkEvery  = 500 * time.Millisecond
+	remindEvery = 30 * time.Second
+	// attemptFor keeps one that cannot end, as while an HSM is down, from holding up later revocations.
+	attemptFor = 30 * time.Second
+)
+
+// Service logs revocations.
+type Service struct {
+	*view.View
+	Revoked *tokens.Revoked
+}
+
+// Revoke refuses a token at once, and answers when that is in force in the log. Otherwise Run goes on with it.
+func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api.Revoked], error) {
+	id, p := admission.Receive(ctx, in, readID)
+	if p != nil {
+		return nil, p
+	}
+	if err := admission.Submitting(ctx); err != nil {
+		return nil, err
+	}
+	s.Revoked.Want(id)
+	position, err := s.log(ctx, id)
+	if err != nil {
+		return nil, api.Problemf(api.NotCommitted, "this gateway refuses the token, but that is not yet in force in the log (%v); ask again", err)
+	}
+	return &call.Answer[api.Revoked]{Body: api.Revoked{Position: position}}, nil
+}
+
+func readID(body io.Reader) (ledger.User, *api.Problem) {
+	const maxBody = 1 << 10
+	var request api.Revocation
+	err := json.UnmarshalRead(io.LimitReader(body, maxBody), &request, json.RejectUnknownMembers(true))
+	id, malformed := ledger.ParseUser(request.TokenID)
+	if err != nil || malformed != nil {
+		return id, api.Problemf(api.InvalidParameter, `send {"token_id": "…"}, with the first 12 hexadecimal digits of the token's hash`).At("token_id")
+	}
+	return id, nil
+}
+
+func (s *Service) log(ctx context.Context, ids ...ledger.User) (position uint64, err error) {
+	if position, err = s.Client.Revoke(ctx, ids...); err == nil {
+		s.Logger.Info("a revocation is in force in the log", "token_ids", ids, "position", position)
+	}
+	return position, err
+}
+
+// Run logs each revocation that the log lacks, and keeps those that it has on disk, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	unsaved, unlogged := rate.Sometimes{Interval: remindEvery}, rate.Sometimes{Interval: remindEvery}
+	for tick := time.Tick(checkEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if err := s.Revoked.Save(); err != nil {
+			unsaved.Do(func() {
+				s.Logger.Error("a revocation cannot be saved, so after a restart only the token file would refuse that token", "error", err)
+			})
+		}
+		if s.CheckCurrent() != nil { // the log may have them all
+			continue
+		}
+		if ids := s.Revoked.Unlogged(); len(ids) > 0 {
+			attempt, cancel := context.WithTimeout(ctx, attemptFor)
+			if _, err := s.log(attempt, ids...); err != nil && ctx.Err() == nil {
+				unlogged.Do(func() { s.Logger.Warn("a revocation is not yet in force in the log", "token_ids", ids, "error", err) })
+			}
+			cancel()
+		}
+	}
+}
