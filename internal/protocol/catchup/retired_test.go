@@ -111,6 +111,8 @@ func (w *theft) start(height uint64, keys int) {
 	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
 	config.Noted, config.NotedSince.Header = w.noted, w.notedHeader
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
+	// The one processor in use knows of no later block, so the victim may resume.
+	w.replica.Receive(w.now, wire.Peer{Role: wire.Processor}, &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano()})
 }
 
 func (w *theft) timing() validator.Timing {
@@ -186,7 +188,6 @@ func (w *theft) requireTheTrueLog() {
 
 func TestRetiredKeysCannotReplaceARunningValidatorsState(t *testing.T) {
 	w := newTheft(t, true)
-	w.replica.Receive(w.now, wire.Peer{Role: wire.Processor}, &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano()})
 	if w.run(2*w.timing().Resume, w.usually); !w.replica.Status().Voting {
 		t.Fatal("the victim does not vote")
 	}
