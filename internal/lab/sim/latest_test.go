@@ -21,6 +21,32 @@ func under(protocol ledger.Protocol, scenarios func(uint64) Scenario) func(uint6
 	}
 }
 
+// A new protocol must become what each kind of run plays, without a change here.
+func TestEveryKindOfRunHasTheLatestProtocol(t *testing.T) {
+	played := map[string]ledger.Protocol{"a quiet world": quietWorld(1, Shape{Committees: 1, Size: 4, Window: 16, EpochRounds: 40}).founding.Protocol}
+	plot := drawPlot(1, rand.New(rand.NewPCG(1, 1)), false)
+	plot.Moves, plot.plant = nil, func(w *world) { played["a plot of the search"] = w.founding.Protocol }
+	plot.Play(Options{})
+	played["a scenario"] = Run(1, named(t, "healthy"), Options{}).Shape.Protocol
+	played["a trial"] = newFleet(smallTrial(t)).secrets.Roster.Protocol
+	for kind, protocol := range played {
+		if protocol != ledger.LatestProtocol {
+			t.Errorf("%s has protocol %d", kind, protocol)
+		}
+	}
+}
+
+func TestMostSeedsHaveTheLatestProtocolAndEachOtherHasSome(t *testing.T) {
+	const count = 1000
+	runs := map[ledger.Protocol]int{}
+	for seed := range uint64(count) {
+		runs[protocolOf(seed)]++
+	}
+	if runs[ledger.LatestProtocol] < count*3/4 || len(runs) != int(ledger.LatestProtocol-ledger.FirstProtocol)+1 {
+		t.Errorf("the seeds by protocol: %v", runs)
+	}
+}
+
 func TestSeedsUnderTheLatestProtocol(t *testing.T) {
 	requireReached(t, sweep(t, *seeds/6, under(ledger.LatestProtocol, Mixed)), "slot fenced", "bundle skipped as repeated", "answer to balances")
 }

@@ -160,7 +160,7 @@ func swappedLock(w *world) {
 		second.tellCore(&wire.Certified{Certificate: *old})
 		d := &wire.Draft{Candidate: w.referee.headers[old.Digest].candidate(), View: 1}
 		f := &forgery{world: w, header: d.Header}
-		f.header.Time++
+		f.header.Time, f.header.Pace = f.header.Time+1, proof.Pace{} // which follows from the time
 		first.tellCore(c.issue(first, f, d))
 	})
 	w.sever(func(from, to *host, m wire.Message) bool {

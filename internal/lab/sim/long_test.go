@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestFullSize(t *testing.T) {
@@ -15,7 +16,7 @@ func TestFullSize(t *testing.T) {
 	for _, name := range []string{"full-healthy", "full-dead", "full", "full-nine-operators"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requirePassed(t, Run(1, named(t, name), Options{}))
+			requirePassed(t, Run(1, under(ledger.LatestProtocol, only(t, name))(1), Options{}))
 		})
 	}
 }

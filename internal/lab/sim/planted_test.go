@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 var hunted = flag.Uint64("hunt", 20000, "how many seeds may be spent on one planted bug")
@@ -28,8 +30,9 @@ func TestPlantedBugs(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			// The pattern must match the failure itself, and not the scenario's name before it.
-			expected := regexp.MustCompile(`^FAIL .*\) at \S+: .*(` + strings.TrimSpace(d.Expected) + `)`)
+			// The pattern must match the failure itself, and not the scenario's name before it. Only the latest protocol counts.
+			const format = `^FAIL [^(]*\([^)]*protocol %d\b[^)]*\) at \S+: .*(%s)`
+			expected := regexp.MustCompile(fmt.Sprintf(format, ledger.LatestProtocol, strings.TrimSpace(d.Expected)))
 			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", fmt.Sprint(*hunted), "--max-failures", "100"), expected)
 		})
 	}
@@ -45,7 +48,7 @@ func hunt(t *testing.T, sweep *exec.Cmd, expected *regexp.Regexp) {
 	var others strings.Builder
 	for lines := bufio.NewScanner(out); lines.Scan(); others.WriteString(lines.Text() + "\n") {
 		if expected.Match(lines.Bytes()) {
-			t.Log(lines.Text())
+			t.Logf("after %d other failures: %s", strings.Count(others.String(), "FAIL --"), lines.Text())
 			return
 		}
 	}

@@ -10,9 +10,13 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// protocolOf gives one seed in eight to each older protocol, and the rest to the one that new networks use.
+// protocolOf gives a listed scenario its protocol. Validators keep the older ones' rules until a switch, so those share every
+// fourth seed. The rest have the one that new networks use.
 func protocolOf(seed uint64) ledger.Protocol {
-	return min(ledger.FirstProtocol+ledger.Protocol(seed%8), ledger.LatestProtocol)
+	if seed%4 != 0 {
+		return ledger.LatestProtocol
+	}
+	return ledger.FirstProtocol + ledger.Protocol(seed/4%uint64(ledger.LatestProtocol-ledger.FirstProtocol))
 }
 
 // outdated has a network begin with one of the older protocols.
