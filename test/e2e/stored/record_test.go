@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -38,6 +37,7 @@ func recordAll(t *testing.T) {
 	record(t, "amended", brisk, (*recording).amend, (*recording).stop)
 	record(t, "killed", nil, func(*recording) {}, (*recording).losePower)
 	record(t, "coded", append(brisk, "--committees", "4", "--keep", "1s"), (*recording).drop, (*recording).stop)
+	record(t, "rare-files", brisk, (*recording).leaveRareFiles, (*recording).stop)
 	record(t, "all-files-founded", brisk, (*recording).leaveSideFiles, (*recording).stop)
 	record(t, "all-files-switched", append(brisk, "--protocol", fmt.Sprint(ledger.LatestProtocol-1)), (*recording).switchProtocol, (*recording).stop)
 }
@@ -212,10 +212,7 @@ func (r *recording) prune() {
 	e2e.Eventually(r.t, "pruning", func() bool { return strings.Contains(string(read(r.t, r.Validators[3].Log)), "pruned a segment") })
 	r.Wipe(&r.Validators[2].Process)
 	r.Restart(&r.Validators[2].Process)
-	e2e.Eventually(r.t, "a refill", func() bool {
-		var s node.Status
-		return node.Get(r.t.Context(), r.Validators[2].StatusURL, "/status", &s) == nil && s.Voting && s.Complete
-	})
+	r.awaitRefill(&r.Validators[2])
 }
 
 // drop waits until every validator has let its first blocks go, so that only the fleet's shares have them.
