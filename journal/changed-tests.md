@@ -528,6 +528,8 @@ Another model, which wrote none of these changes, read them.
 
 ## The two tests that time receipts have the disk to themselves
 
+*That stage has gone, and their limit is now [in simulated time](whole-programs-in-simulated-time.md).*
+
 `TestLeadersAreReplaced` and `TestDeadCommitteeIsFencedAndOthersStandIn` are unchanged, and still run together on eight cores. CI now runs them while no other stage does.
 Their one failure in CI was the product's ([600](bug-600-a-past-outage-kept-deadlines-long.md)). But afterwards two separate networks once stood still for 1.6 s at the same moment, on a busy machine.
 The shared disk is the likely cause, and that was not proved. It costs CI about 20 s.

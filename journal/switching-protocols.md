@@ -38,6 +38,6 @@ The tests on real processes report their waits, and hold them to a limit only wi
 The search draws its lies by reflection, so a new field of a message would have dealt every seed again. The new fields have no share in that draw.
 A hundred seeds of the search print what they did at c7b185c.
 
-**Not shown.** The committed tests' old program is this source with one constant changed. Messages have one version so far, so their negotiation is tested only
+**Not shown.** The committed tests' old program is this source with one constant changed. *It has since become [the real previous release](testing-a-real-upgrade.md), and `-founder` has gone.* Messages have one version so far, so their negotiation is tested only
 with made-up ranges. A frame is encoded once for all peers, and the release that first changes a message must encode it for each connection's version.
 A fleet of 960 has not been switched. A console that is too old does not stop.
