@@ -43,7 +43,7 @@ func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPub
 
 // recognises reports whether a marked memo that cannot be read was made of an entry's text.
 func (c *Client) recognises(memo ledger.Memo, e *ledger.Entry) bool {
-	return slices.ContainsFunc(c.options.Taggers, func(t keys.Tagger) bool {
+	return slices.ContainsFunc(c.Taggers(), func(t keys.Tagger) bool {
 		return t.Recognises([]byte(memo[memoHead:]), c.memoContext(c.options.Processor, e.Key), []byte(e.Memo))
 	})
 }

@@ -24,5 +24,5 @@ Readers take any nonce. JSON memos change theirs only under protocol 5, so that 
 
 **Cost.** Whoever has a copy of the folder can confirm a guess of a `TxId`, or of a whole memo. Two texts for one entry share a nonce with a chance of 2^-48, where it was 2^-96.
 
-**Left, with no fix.** If every folder is lost with the key, a gateway knows no more than a validator does. If it could tell whether a `TxId` was used, a validator could confirm a guess, which protocol 4 promises that it cannot.
-`test/known/scripts/promises/known-113-lost-key.py` shows that, and its control keeps the folder. What only a memo's text says needs the key too: a memo that was logged without a tag, a payee's reasons, and the details of a payment to this processor.
+**Left.** If every folder is lost with the key, a gateway knows no more than a validator does. This was thought to have no fix. *[The authority now brings taggers back](taggers-in-escrow.md).*
+What only a memo's text says needs the key too: a memo that was logged without a tag, a payee's reasons, and the details of a payment to this processor.

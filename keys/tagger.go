@@ -1,6 +1,8 @@
 package keys
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
@@ -40,4 +42,38 @@ func (t Tagger) nonce(salt []byte, context canon.Hash, subject []byte) []byte {
 // so the memo must be known to be its owner's.
 func (t Tagger) Recognises(memo []byte, context canon.Hash, subject []byte) bool {
 	return len(memo) >= nonceSize && hmac.Equal(memo[:nonceSize], t.nonce(memo[:saltSize], context, subject))
+}
+
+// Wrapper returns a secret that only k and the other party can compute, for one context. Either can hand it on without its key.
+func (k *MemoPrivate) Wrapper(other MemoPublic, context canon.Hash) (Wrapper, error) {
+	secret, err := k.derive(other, context, len(Wrapper{}))
+	if err != nil {
+		return Wrapper{}, err
+	}
+	return Wrapper(secret), nil
+}
+
+// Wrapper encrypts Taggers.
+type Wrapper [32]byte
+
+// cipher has a key for each Tagger, and so needs no nonce.
+func (w Wrapper) cipher(of MemoPublic) cipher.AEAD {
+	key := canon.Sum("tagger-wrapping", w[:], of[:])
+	block, _ := aes.NewCipher(key[:]) // any 32 bytes are a key
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
+
+// Wrap encrypts a Tagger's secret, in 48 bytes.
+func (w Wrapper) Wrap(t Tagger) []byte {
+	return w.cipher(t.Public).Seal(nil, make([]byte, nonceSize), t.Secret[:], nil)
+}
+
+// Unwrap returns the Tagger of a memo key, if that is what w has wrapped.
+func (w Wrapper) Unwrap(of MemoPublic, wrapped []byte) (t Tagger, opened bool) {
+	secret, err := w.cipher(of).Open(nil, make([]byte, nonceSize), wrapped, nil)
+	if err != nil || len(secret) != len(t.Secret) {
+		return t, false
+	}
+	return Tagger{of, canon.Hash(secret)}, true
 }

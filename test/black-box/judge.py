@@ -424,6 +424,9 @@ class Judge:
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
         keys, amendments, claims, due = {key for key, _ in sent}, Counter(x.get("entry", "amend") for x in self.lines["amendment"]), [], 0
         marked: set[tuple[str, ...]] = set()
+        senders = {x["p"] for x in self.lines["sent"] if x["path"].startswith("/v1/iso20022/messages")}
+        deposits: Counter[int] = Counter()
+        rekeyed, amended = 0, False
 
         def takes_mark(e: dict[str, str]) -> bool:
             """Of a processor's messages that look alike in the log, the first under each memo key takes one more claim."""
@@ -444,6 +447,11 @@ class Judge:
                 name = key if key in rejectable[p] else next((x for x in rejectable[p] if not isinstance(x, int)), None)
                 ok = name is not None and (e["amount"], e["outcome"], e["from"]) == ("0", "expired", e["to"])
                 due += rejectable[p].pop(name, 0)
+            elif kind == "transfer" and e["from"] == TREASURY and e["reference"].startswith("taggers for "):  # after a key is replaced
+                ok = amended and e["amount"] == "0" and e["to"].endswith(":0")
+            elif kind == "attest" and e["reference"]:  # a tagger's deposit, once for each pair of memo keys
+                deposits[p] += 1
+                ok = p in senders and deposits[p] <= (1 + rekeyed) ** 2 and len(e["reference"]) == 64
             elif kind == "transfer" and e["returns"]:
                 names = returns[p, int(e["amount"]), (self.entry(int(e["returns"])) or e)["reference"] or self.held_as(int(e["returns"]))]
                 ok = names and names.pop()
@@ -468,6 +476,7 @@ class Judge:
             due += bool(e["returns"])
             if kind in ("rotate", "amend", "upgrade"):
                 marked.clear()
+                rekeyed, amended = rekeyed + 1, amended or kind == "amend"
             if not e["linked"]:
                 if claims:
                     self.check("B8", len(claims) <= due, lambda: f"nobody sent {claims[0]}: its chain has {len(claims)} claims, and needs {due}")

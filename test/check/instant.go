@@ -170,13 +170,8 @@ func (j *judge) judgeMessage(o *op) {
 		}
 		right := o.Position == hold.Position && got == reply{Text: m.Text, UETR: m.UETR}
 		j.check(ruleInstant, o, right, "it delivered %+v at %d, for %+v and %v", got, o.Position, *m, hold)
-	case got.undecided() && m.Rival: // only the former key can tell that its TxId is used
-		older := slices.ContainsFunc(j.history, func(e entry) bool {
-			return e.From == m.From && e.Reference == m.ID && e.Position <= j.keyReplacedAt(o)
-		})
-		j.check(ruleInstant, o, older && !logged, "a used TxId got %+v, though its key has not been replaced since, or the log has %v", got, hold)
 	case got.undecided():
-		right := m.Family != "pacs.002" && logged && hold.Position <= j.keyReplacedAt(o)
+		right := m.Family != "pacs.002" && !m.Rival && logged && hold.Position <= j.keyReplacedAt(o)
 		j.check(ruleInstant, o, right, "it cannot read its own memo, though its key has not been replaced since %v", hold)
 	case got.Status == "PDNG":
 	case m.Rival:

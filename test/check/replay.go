@@ -224,7 +224,7 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 	case "":
 		to, payeeExists := r.funds(e.To)
 		amount, available := amountOf(e), from.available+moved[e.From]
-		reject("invalid", amount <= 0 || e.Returns >= e.Position)
+		reject("invalid", amount <= 0 && !e.isRelease() || e.Returns >= e.Position)
 		reject("same_account", e.From == e.To)
 		reject("unknown_account", !payerExists || !payeeExists)
 		reject("insufficient_funds", payerExists && available < amount)

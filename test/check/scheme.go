@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 )
 
 const (
@@ -49,7 +51,34 @@ func (f *fleet) govern(ctx context.Context) error {
 	}
 	f.rec.fault("reinstate processor %d", robbedID)
 	embargo("lift", robbedID, 2)
-	return f.amend(ctx, dir, authority.gateways[0], &op{Kind: opAmend, Reinstated: []int{robbedID}}, "--reinstate", strconv.Itoa(robbedID))
+	reinstate := &op{Kind: opAmend, Reinstated: []int{robbedID}}
+	if err := f.amend(ctx, dir, authority.gateways[0], reinstate, "--reinstate", strconv.Itoa(robbedID)); err != nil {
+		return err
+	}
+	f.expect(ctx, "the authority releases the lost key's taggers", func(ctx context.Context, _ *op) {
+		for ctx.Err() == nil && !authority.gateways[0].hasReleased(ctx, reinstate.Position) {
+			sleep(ctx, 200*time.Millisecond)
+		}
+	})
+	return nil
+}
+
+// isRelease reports whether an entry is the notice with which the authority follows the replacement of a key.
+func (e *entry) isRelease() bool {
+	return e.Kind == "" && e.From == fmt.Sprint(authorityID, ":0") && e.To == fmt.Sprint(robbedID, ":0") && e.Amount == "0" &&
+		strings.HasPrefix(e.Reference, "taggers for ")
+}
+
+// hasReleased reports whether the authority's gateway shows a release after a position.
+func (g *gateway) hasReleased(ctx context.Context, after uint64) bool {
+	response, err := g.send(ctx, fmt.Sprintf("/v1/accounts/%d:0/statement?after=%d", authorityID, after), nil, nil)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	var page struct{ Lines []struct{ Reference string } }
+	_ = json.NewDecoder(response.Body).Decode(&page) // a problem has no lines
+	return len(page.Lines) > 0 && strings.HasPrefix(page.Lines[0].Reference, "taggers for ")
 }
 
 func (f *fleet) startAuthority(dir string) (*client, error) {

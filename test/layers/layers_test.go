@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/service/payfile", "internal/lab/liar"},
 	{gateway + "server"},
 	{gateway + "messages", gateway + "reads", gateway + "events", gateway + "rotation", gateway + "revocation", gateway + "webhooks"},
-	{gateway + "payments"},
+	{gateway + "payments", gateway + "escrow"},
 	{gateway + "view", gateway + "admission", gateway + "forms"},
 	{gateway + "call", gateway + "memos", gateway + "accesslog"},
 	{gateway + "api", gateway + "deputy", gateway + "history", gateway + "iso20022", gateway + "tokens"},

@@ -29,5 +29,4 @@ func init() {
 var Scripts = []Script{
 	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
-	{Bug: 113, Path: "promises/known-113-lost-key.py"},
 }

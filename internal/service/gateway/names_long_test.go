@@ -87,8 +87,9 @@ func TestALoggedKeyConfirmsNoGuessOfATxId(t *testing.T) {
 	awaitPath(t, bank, "/readyz")
 	resendAll(bank, "after the loss of a disk")
 
+	n.Kill(&n.Authority.Process) // so no tagger comes back
 	key := n.replaceKey(t, 1)
-	lost := callerOf(n.another(t, &n.Gateways[1], "--standby", "--key-file", key))
+	lost := callerOf(n.another(t, &n.Gateways[1], "--standby", "--key-file", key, "--forget-lost-identifiers"))
 	kept := callerOf(n.another(t, &n.Gateways[1], "--standby", "--key-file", key, "--former-key-file", n.Dir.ProcessorKey(1)))
 	awaitPath(t, lost, "/readyz")
 	awaitPath(t, kept, "/readyz")

@@ -75,21 +75,26 @@ func TestAGatewayOutlivesAnAmendmentOfItsKey(t *testing.T) {
 }
 
 // replaceKey has an amendment give processor 0 or 1 a new key, and returns its file.
-func (n network) replaceKey(t *testing.T, processor int) string {
+func (n network) replaceKey(t *testing.T, processor int, changes ...string) string {
 	dir, name := t.TempDir(), fmt.Sprint("processor-", processor)
+	e2e.Run(t, "keygen", "processor", name, "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
+	n.enact(t, 1-processor, append(changes, "--rekey-processor", filepath.Join(dir, "descriptor.json"))...)
+	return filepath.Join(dir, "processor-"+name+".key")
+}
+
+// enact logs an amendment through a processor's gateway.
+func (n network) enact(t *testing.T, through int, changes ...string) {
 	amend := func(args ...string) {
 		e2e.Run(t, append(append([]string{"amend"}, args...), "--genesis", n.Dir.Genesis())...).Must(t)
 	}
-	e2e.Run(t, "keygen", "processor", name, "--dir", dir, "--genesis", n.Dir.Genesis()).Must(t)
-	proposal := filepath.Join(dir, "proposal")
-	amend("propose", "--status", n.Validators[0].StatusURL, "--out", proposal, "--rekey-processor", filepath.Join(dir, "descriptor.json"))
-	command := []string{"submit", "--url", n.Gateways[1-processor].URL, "--token", n.Gateways[1-processor].Token, "--wait", "2m", proposal}
+	proposal := filepath.Join(t.TempDir(), "proposal")
+	amend(append([]string{"propose", "--status", n.Validators[0].StatusURL, "--out", proposal}, changes...)...)
+	command := []string{"submit", "--url", n.Gateways[through].URL, "--token", n.Gateways[through].Token, "--wait", "2m", proposal}
 	for operator := range int(n.Genesis.Threshold) {
 		command = append(command, fmt.Sprint(proposal, "-", operator))
 		amend("approve", proposal, "--key", n.Dir.OperatorKey(operator), "--out", command[len(command)-1])
 	}
 	amend(command...)
-	return filepath.Join(dir, "processor-"+name+".key")
 }
 
 // Processor 0 has paid, been paid and returned. Its gateways then get a new key and empty folders.
@@ -128,8 +133,9 @@ func TestOlderMessagesGetTheirStatusesAfterAKeyIsReplaced(t *testing.T) {
 		want(t, c.what+" at first", b.send(t, b.payer, c.message).statuses(), c.first)
 	}
 
+	n.Kill(&n.Authority.Process) // so no tagger comes back
 	key := n.replaceKey(t, 0)
-	lost := callerOf(n.another(t, &n.Gateways[0], "--standby", "--key-file", key))
+	lost := callerOf(n.another(t, &n.Gateways[0], "--standby", "--key-file", key, "--forget-lost-identifiers"))
 	kept := callerOf(n.another(t, &n.Gateways[0], "--standby", "--key-file", key, "--former-key-file", n.Dir.ProcessorKey(0)))
 	for _, c := range []*api.Caller{lost, kept} {
 		e2e.Eventually(t, "the roster to have the new memo key", func() bool {

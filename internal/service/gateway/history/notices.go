@@ -14,9 +14,7 @@ func noticeList(e *ledger.Entry) uint64 {
 
 // HasNotice reports whether the processor has got a notice with the accounts and the reference of an entry, after the event at a position.
 func (s *Store) HasNotice(like *ledger.Entry, after uint64) (bool, error) {
-	fits := func(e *Event) bool {
-		return e.IsNotice() && e.From == like.From && e.To == like.To && e.Reference == like.Reference
-	}
+	fits := isNoticeLike(like)
 	if at, err := s.firstAt(referenceList(like.Reference), after, true, fits); at != 0 || err != nil || after >= s.Floor() {
 		return at != 0, err
 	}
@@ -24,6 +22,17 @@ func (s *Store) HasNotice(like *ledger.Entry, after uint64) (bool, error) {
 		return at != 0, err
 	}
 	return false, s.checkCovered(after)
+}
+
+// FirstNotice returns the position of the first notice that the processor has got with the accounts and the reference of an entry, or zero.
+func (s *Store) FirstNotice(like *ledger.Entry) (uint64, error) {
+	return s.firstAt(noticeList(like), 0, false, isNoticeLike(like))
+}
+
+func isNoticeLike(like *ledger.Entry) func(*Event) bool {
+	return func(e *Event) bool {
+		return e.IsNotice() && e.From == like.From && e.To == like.To && e.Reference == like.Reference
+	}
 }
 
 // firstAt is first for only the position. An event beyond the horizon cannot be examined, and counts as wanted unless it must be.

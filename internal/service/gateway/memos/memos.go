@@ -18,11 +18,10 @@ import (
 type Keyring struct {
 	Network   canon.Hash
 	Processor ledger.ProcessorID
-	// Own and Known are the client's OwnMemoKeys and MemoKeysAt.
+	// Own, Known and Kept are the client's OwnMemoKeys, MemoKeysAt and Taggers.
 	Own   func() ([]*keys.MemoPrivate, error)
 	Known func(p ledger.ProcessorID, position uint64) []keys.MemoPublic
-	// Kept are those of a TaggerFolder.
-	Kept []keys.Tagger
+	Kept  func() []keys.Tagger
 }
 
 // own cannot fail, since a gateway derives each memo key before the log can name it.
@@ -53,7 +52,7 @@ func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text, subje
 
 // Recognises reports whether one of the processor's own entries got its memo with a subject, though that memo's key may be lost.
 func (k *Keyring) Recognises(e *ledger.Entry, subject []byte) bool {
-	return slices.ContainsFunc(k.Kept, func(t keys.Tagger) bool {
+	return slices.ContainsFunc(k.Kept(), func(t keys.Tagger) bool {
 		return t.Recognises([]byte(e.Memo), k.memoContext(k.Processor, e.Key), subject)
 	})
 }

@@ -49,10 +49,10 @@ func OpenTaggers(dir string, log *slog.Logger) (*TaggerFolder, []keys.Tagger, er
 	return f, slices.Clone(f.kept), nil
 }
 
-// Keep adds the Taggers of some keys, and writes again any file that has been deleted or damaged.
-func (f *TaggerFolder) Keep(held []*keys.MemoPrivate) error {
-	for _, key := range held {
-		if t := key.Tagger(); !slices.Contains(f.kept, t) {
+// Keep adds some Taggers, and writes again any file that has been deleted or damaged.
+func (f *TaggerFolder) Keep(held []keys.Tagger) error {
+	for _, t := range held {
+		if !slices.Contains(f.kept, t) {
 			f.kept = append(f.kept, t)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func TestATaggerComesBackToAnEmptiedFolder(t *testing.T) {
 	dir, held := t.TempDir(), []*keys.MemoPrivate{keys.MemoFromSeed([32]byte{1: 1})}
 	f, _, err := OpenTaggers(dir, slog.Default())
-	if err := errors.Join(err, f.Keep(held), os.RemoveAll(dir), f.Keep(nil)); err != nil {
+	if err := errors.Join(err, f.Keep([]keys.Tagger{held[0].Tagger()}), os.RemoveAll(dir), f.Keep(nil)); err != nil {
 		t.Fatal(err)
 	}
 	if _, kept, err := OpenTaggers(dir, slog.Default()); !slices.Equal(kept, []keys.Tagger{held[0].Tagger()}) {

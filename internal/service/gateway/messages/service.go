@@ -5,6 +5,7 @@ package messages
 import (
 	"sync"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/escrow"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/payments"
@@ -17,6 +18,7 @@ type Service struct {
 	*view.View
 	payments *payments.Service
 	memos    *memos.Keyring
+	escrow   *escrow.Service
 	scheme   iso20022.Scheme
 
 	settlement []AccountRange
@@ -25,10 +27,10 @@ type Service struct {
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
 // the directory lists for it.
-func New(v *view.View, p *payments.Service, keyring *memos.Keyring, settlement []AccountRange, directory iso20022.Directory) *Service {
+func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []AccountRange, directory iso20022.Directory) *Service {
 	scheme := iso20022.SchemeOf(v.Genesis)
 	scheme.Directory = directory
-	return &Service{View: v, payments: p, memos: keyring, scheme: scheme, settlement: settlement}
+	return &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}
 }
 
 // decrypt returns the details in the memo of an entry between two processors, of which this is one.

@@ -113,6 +113,9 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	if err != nil {
 		return err
 	}
+	if err := x.escrow.Deposit(overtime); err != nil {
+		return err
+	}
 	var entries []ledger.Entry
 	ends, verdicts := make([]int, len(indexes)), make([]verdict, len(indexes))
 	for k, i := range indexes {

@@ -1,0 +1,119 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/client/keyfile"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/keys"
+)
+
+// loseAll starts processor 0's only gateway again with an empty folder, and a key that an amendment has given it.
+func (b *banks) loseAll(t *testing.T, changes ...string) {
+	g := &b.Gateways[0]
+	b.Wipe(&g.Process)
+	g.Command = append(g.Command, "--key-file", b.replaceKey(t, 0, changes...))
+	b.Restart(&g.Process)
+	awaitPath(t, b.payer, "/readyz")
+}
+
+func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	first := map[string]string{} // the report of each message
+	var used []string
+	report := func(message string) string { return b.send(t, b.payer, message).all("TxSts|Cd|ClrSysRef") }
+	send := func(message, status string) {
+		want(t, "a new message", b.send(t, b.payer, message).statuses(), status)
+		first[message] = report(message)
+	}
+	accepted := func(ids string) string {
+		payment := pacs008(credit(1, ids, "1", ""))
+		position := b.begin(t, b.payer, payment)
+		resolve(t, b.payee, answerTo(position, position, "accept"))
+		return payment
+	}
+	payAll := func() {
+		alone, beside := fmt.Sprint("A", len(used)), fmt.Sprint("B", len(used))
+		send(accepted(tag("TxId", alone)), "ACSC")
+		send(accepted(tag("TxId", beside)+tag("UETR", uuid.NewString())), "ACSC")
+		send(sample(t, "pain.001", "SUPPLIERS", alone, "0:85", fmt.Sprint("0:1", len(used))), "ACSC ACSC")
+		send(sample(t, "camt.056", tag("OrgnlUETR", routedUETR), tag("OrgnlTxId", beside), "CXL-1", alone), "ACTC")
+		used = append(used, alone, beside)
+	}
+	resendAll := func(when string) {
+		for message, was := range first {
+			want(t, "a copy "+when, report(message), was)
+		}
+		for _, id := range used {
+			want(t, "another payment under a TxId "+when, b.send(t, b.payer, pacs008(credit(2, tag("TxId", id), "2", ""))).statuses(), "RJCT AM05")
+			want(t, "an inquiry "+when, b.send(t, b.payer, pacs028(t, tag("OrgnlTxId", id))).statuses(), "ACSC")
+		}
+	}
+	payAll()
+	memo := withMemo(transfer(1, "0:3", "1:3", 1), "March")
+	paid := pay(t, b.payer, memo)[0].Position
+	b.Run("rotate-key", "--wait=2m").Must(t)
+	payAll()
+	lost, err := keyfile.Load(b.Dir.ProcessorKey(0))
+	must(t, err)
+	b.Run("rotate-key", "--wait=2m").Must(t) // so the last key has deposited nothing
+	b.Run("rotate-key", "--wait=2m", "--processor=65535").Must(t)
+
+	b.Kill(&b.Authority.Process)
+	b.loseAll(t)
+	fresh := pacs008(credit(4, tag("TxId", "F"), "1", ""))
+	for _, message := range []string{fresh, pacs008(credit(2, tag("TxId", used[0]), "2", "")), sample(t, "pain.001", "SUPPLIERS", used[0])} {
+		refused(t, b.payer, "POST", messages, strings.NewReader(message), api.Unavailable, "")
+	}
+	send(accepted(tag("UETR", uuid.NewString())), "ACSC") // a UETR needs no tagger
+
+	b.Wipe(&b.Authority.Process)
+	b.Restart(&b.Authority.Process)
+	send(accepted(tag("TxId", "F")), "ACSC")
+	resendAll("after the loss")
+	want(t, "the retry of a transfer with a memo", pay(t, b.payer, memo)[0].Position, paid)
+
+	payAll()
+	b.loseAll(t, "--suspend=0")
+	b.enact(t, 1, "--reinstate=0")
+	b.send(t, b.payer, pacs008(credit(2, tag("TxId", "F"), "2", ""))) // it is sent until it is taken
+	resendAll("after a second loss")
+
+	b.Kill(&b.Authority.Process)
+	short := b.another(t, &b.Gateways[0], "--standby", "--horizon=5s", "--keep-undated", "--save-records=1000", "--save-every=500ms")
+	b.payer = callerOf(short)
+	awaitPath(t, b.payer, "/readyz")
+	outgrow(t, b.payer, 0, read[api.Health](t, b.payer, "/v1/status").Position)
+	b.End(syscall.SIGTERM, &short.Process)
+	must(t, os.RemoveAll(filepath.Join(short.DataDir, "taggers")))
+	b.Restart(&short.Process)
+	awaitPath(t, b.payer, "/readyz")
+	resendAll("once the release is beyond the horizon")
+	want(t, "what was paid", b.balances(t, 1)+" "+b.balances(t, 2), "-8000 8000 0 0")
+
+	file := filepath.Join(t.TempDir(), "entries.csv")
+	b.Run("audit", "--until", fmt.Sprint(read[api.Health](t, b.payer, "/v1/status").Position), "--entries", file).Must(t)
+	export, err := os.ReadFile(file)
+	must(t, err)
+	want(t, "the guesses that an auditor confirms", confirmed(string(export), nil, []string{"pacs.008/TxId/" + used[0], "pacs.008/TxId/F"}), 0)
+	former, err := keys.MemoKeysOf(lost)
+	must(t, err)
+	for _, key := range former {
+		secret := key.Tagger().Secret
+		shown := strings.Contains(string(export), hex.EncodeToString(secret[:])) ||
+			strings.Contains(string(export), base64.StdEncoding.EncodeToString(secret[:30]))
+		want(t, "whether the log shows a tagger", shown, false)
+	}
+}
