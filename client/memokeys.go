@@ -121,7 +121,6 @@ func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
 // AwaitPresentMemoKeys returns once MemoKeys has those of all rotations that had settled before the call, which is nearly always at
 // once. Only one who encrypts memos without the client needs it.
 func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
-	// This holds under protocol 3 as well, since a client that is behind may have missed the switch too.
 	if position, near := c.nearPresent(); near {
 		return c.AwaitMemoKeys(ctx, position)
 	}
@@ -138,9 +137,7 @@ func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
 // AwaitSettled returns once no processor's client can miss a memo key that was logged at a time, in Unix nanoseconds: any that is
 // still behind that knows it, and encrypts nothing. That takes about 3 s, and Rotate includes it.
 func (c *Client) AwaitSettled(ctx context.Context, logged int64) error {
-	return c.until(ctx, func() bool {
-		return c.Roster().Protocol < ledger.Protocol4 || c.progress.Time > logged+int64(c.memoLag)
-	})
+	return c.until(ctx, func() bool { return c.progress.Time > logged+int64(c.memoLag) })
 }
 
 // settleKeys is AwaitSettled for the amendments among some entries that have replaced a processor's key. One that has not settled is made Pending.

@@ -9,16 +9,22 @@ import (
 	"github.com/tidewater-ledger/tidewater/client/keyfile"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/keys"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-func TestARotatedKeyStillHasTheMemoKeyOfTheRoster(t *testing.T) {
-	first, file := config.NewKey(config.Processor), filepath.Join(t.TempDir(), "key")
-	next, err := first.LongTerm().Successor(ledger.Protocol3)
+// rotatedUnderProtocol3 returns the next key as an older release made it, which has inherited the memo key.
+func rotatedUnderProtocol3(t *testing.T, first *config.Key) *config.LongTermKey {
+	seed, err := keys.MemoSeed(first.Private())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := next.Write(file); err != nil {
+	next := config.NewKey(config.Processor)
+	next.MemoSeed = seed[:]
+	return next.LongTerm()
+}
+
+func TestARotatedKeyStillHasTheMemoKeyOfTheRoster(t *testing.T) {
+	first, file := config.NewKey(config.Processor), filepath.Join(t.TempDir(), "key")
+	if err := rotatedUnderProtocol3(t, first).Write(file); err != nil {
 		t.Fatal(err)
 	}
 	loaded, err := keyfile.Load(file)
@@ -33,10 +39,11 @@ func TestARotatedKeyStillHasTheMemoKeyOfTheRoster(t *testing.T) {
 }
 
 func TestAKeyFileKeepsEveryMemoKeyAcrossTheSwitch(t *testing.T) {
-	key, file := config.NewKey(config.Processor).LongTerm(), filepath.Join(t.TempDir(), "key")
-	first, err := key.Memo()
-	for i := 0; i < 100 && err == nil; i++ {
-		key, err = key.Successor(ledger.Protocol3 + ledger.Protocol(min(i, 1)))
+	founding, file := config.NewKey(config.Processor), filepath.Join(t.TempDir(), "key")
+	key := rotatedUnderProtocol3(t, founding)
+	first, err := founding.LongTerm().Memo()
+	for i := 1; i < 100 && err == nil; i++ {
+		key, err = key.Successor()
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/hsm"
 	"github.com/tidewater-ledger/tidewater/keys"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // LongTermKey is an operator's, a processor's or the authority's key. Its secret is in its file, or else in an HSM,
@@ -113,8 +112,8 @@ func (k *LongTermKey) MemoKeys() ([]*keys.MemoPrivate, error) {
 	return all, nil
 }
 
-// Successor makes a processor's next key. Under protocol 3 that inherits its memo key. Later it has its own, and keeps this one's for reading.
-func (k *LongTermKey) Successor(protocol ledger.Protocol) (*LongTermKey, error) {
+// Successor makes a processor's next key. That has a memo key of its own, and keeps this one's for reading.
+func (k *LongTermKey) Successor() (*LongTermKey, error) {
 	seed, err := k.memoSeed()
 	if err != nil {
 		return nil, err
@@ -123,11 +122,7 @@ func (k *LongTermKey) Successor(protocol ledger.Protocol) (*LongTermKey, error) 
 	if err != nil {
 		return nil, err
 	}
-	if protocol < ledger.Protocol4 {
-		next.file.MemoSeed, next.file.FormerMemoSeeds = seed[:], k.file.FormerMemoSeeds
-	} else {
-		next.file.FormerMemoSeeds = append([]canon.Hex{seed[:]}, k.file.FormerMemoSeeds...)
-	}
+	next.file.FormerMemoSeeds = append([]canon.Hex{seed[:]}, k.file.FormerMemoSeeds...)
 	return next, nil
 }
 

@@ -86,7 +86,7 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 				return reply(api.Result{Key: key, Status: api.Pending}), nil
 			}
 			result.PublicKey = &r.next
-			if !slices.Contains(s.Client.Roster().MemoKeys(s.Processor), memo.Public()) && s.Client.Roster().Protocol >= ledger.Protocol4 {
+			if !slices.Contains(s.Client.Roster().MemoKeys(s.Processor), memo.Public()) {
 				result.MemoKey = memo.Public()
 			}
 		}

@@ -187,7 +187,7 @@ func (r *KeyFile) join(ctx context.Context, key ledger.Key, fresh bool) (*rotati
 		return nil, api.Problemf(api.InvalidParameter, "%s is mounted by itself, so the next key could not take its place; "+
 			"mount its folder instead, and start the gateway again", r.file)
 	}
-	if next, err = r.generate(key, r.client.Progress().Key, r.client.Roster().Protocol); err != nil {
+	if next, err = r.generate(key, r.client.Progress().Key); err != nil {
 		return nil, fmt.Errorf("saving the next key: %w", err)
 	}
 	return r.run(key, next), nil
@@ -423,13 +423,13 @@ func (r *KeyFile) held(public keys.Public) *config.LongTermKey {
 }
 
 // generate does step 1, so that the file appears whole or not at all.
-func (r *KeyFile) generate(key ledger.Key, logged keys.Public, protocol ledger.Protocol) (*watchedKey, error) {
+func (r *KeyFile) generate(key ledger.Key, logged keys.Public) (*watchedKey, error) {
 	present := r.held(logged)
 	if present == nil { // the successor of any other would lack its memo key
 		return nil, api.Problemf(api.WrongKey, "the log has another key than this gateway, so no rotation was begun; "+
 			"give it the present key file, and start it again")
 	}
-	next, err := present.Successor(protocol)
+	next, err := present.Successor()
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func openNew(t *testing.T) *KeyFile {
 
 func TestOnlyTheHolderOfTheLoggedKeyBeginsARotation(t *testing.T) {
 	r := openNew(t)
-	_, err := r.generate(ledger.KeyOf(1), newKey().Public(), ledger.Protocol4)
+	_, err := r.generate(ledger.KeyOf(1), newKey().Public())
 	if files, _ := filepath.Glob(r.file + ".*"); err == nil || len(files) > 0 {
 		t.Errorf("got %v, and the files %v", err, files)
 	}
@@ -44,7 +44,7 @@ func TestAReplacedKeyIsDeletedOnlyIfTheNextReadsItsMemos(t *testing.T) {
 		if !inherits {
 			parent = newKey()
 		}
-		next, err := parent.Successor(ledger.Protocol4)
+		next, err := parent.Successor()
 		must(t, err)
 		must(t, errors.Join(next.Write(r.path(nextSuffix, key)), durable.WriteJSON(r.path(fromSuffix, key), r.first.Public(), 0o600)))
 		must(t, r.install(key, r.path(nextSuffix, key)))
@@ -85,7 +85,7 @@ func TestAKillInTheLastStepLeavesOnlyKeysThatAreNeeded(t *testing.T) {
 		if !c.inherits {
 			parent = newKey()
 		}
-		next, err := parent.Successor(ledger.Protocol4)
+		next, err := parent.Successor()
 		must(t, err)
 		must(t, errors.Join(next.Write(r.path(nextSuffix, key)), durable.WriteJSON(r.path(fromSuffix, key), r.first.Public(), 0o600)))
 		if must(t, os.Link(r.file, r.path(displacedSuffix, key))); c.renamed {
