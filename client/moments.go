@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -49,15 +50,26 @@ func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error)
 	if at, known := c.blocks.timeOf(position); known {
 		return time.Unix(0, at), nil
 	}
+	at, _, err := c.blockOf(ctx, position)
+	return at, err
+}
+
+// ProtocolAt returns the protocol under which a position was logged, whoever's it is. It has the errors of TimeOf.
+func (c *Client) ProtocolAt(ctx context.Context, position uint64) (ledger.Protocol, error) {
+	_, protocol, err := c.blockOf(ctx, position)
+	return protocol, err
+}
+
+func (c *Client) blockOf(ctx context.Context, position uint64) (time.Time, ledger.Protocol, error) {
 	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
 	switch reply, err := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }); {
 	case errors.Is(err, ErrForeignEntry):
-		return time.Unix(0, reply.Foreign.Time), nil
+		return time.Unix(0, reply.Foreign.Time), reply.Foreign.Protocol, nil
 	case errors.Is(err, ErrSendersReceipt):
-		return time.Unix(0, reply.Update.Header.Time), nil
+		return time.Unix(0, reply.Update.Header.Time), reply.Update.Header.Version, nil
 	case err != nil:
-		return time.Time{}, err
+		return time.Time{}, 0, err
 	default:
-		return time.Unix(0, reply.Receipt.Time), nil
+		return time.Unix(0, reply.Receipt.Time), reply.Receipt.Proof.Header.Version, nil
 	}
 }

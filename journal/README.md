@@ -97,6 +97,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Checking the returns that arrive](checked-returns.md): one rule in the client, judged when an event is shown.
 - [Memos are encrypted by default](encrypted-memos.md): in the client, with the same bytes for a retry.
 - [Taggers are deposited in the log, and the authority releases them](taggers-in-escrow.md): a used `TxId` outlasts a key and every folder, with no rule of the log.
+- [A copy of what an older release paid with padding is found by its memo](old-padding.md): an index of the payments before protocol 5, and no guess from a date.
 - [A rotation replaces the memo key](memo-keys.md): every tip commits to the list of changes.
 - [A processor gets only its own part of a checkpoint](own-part.md): a Merkle root over books, with a blank last leaf.
 - [Every element of a message is obeyed, carried or refused](every-element.md): one table says what is taken, and a memo grows without a new version.

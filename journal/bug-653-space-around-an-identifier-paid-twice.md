@@ -14,5 +14,4 @@ Without a UETR, all that have such a `NOTPROVIDED` share one key, so a second go
 **Tests.** `TestATxIDBesideAUETRIsTheSameWithAnySpace`, `TestSpaceAroundAnIdentifierPaysNothingTwice` and `TestACopyThatHasGainedMuchSpaceIsStillIdentified` fail without the fix.
 
 **Cost.** One claim for each such transaction. Two transactions can no longer have identifiers that differ only in space.
-What e0575b3 logged has no such claim, and is recognised only with the same space, as its guide said.
-The part "never sent padded again" of `TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed` is expected to fail.
+What e0575b3 logged has no such claim. *[Its memos now show its copies](old-padding.md).*

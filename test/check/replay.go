@@ -226,7 +226,7 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 		amount, available := amountOf(e), from.available+moved[e.From]
 		reject("invalid", amount <= 0 && !e.isRelease() || e.Returns >= e.Position)
 		reject("same_account", e.From == e.To)
-		reject("unknown_account", !payerExists || !payeeExists)
+		reject("unknown_account", !payerExists && !e.isRelease() || !payeeExists)
 		reject("insufficient_funds", payerExists && available < amount)
 		reject("overflow", available >= amount && amount > 0 && to.available+to.held+moved[e.To] > math.MaxInt64-amount)
 		reject("account_frozen", from.stopped())
@@ -314,6 +314,10 @@ func (r *replay) apply(e entry) {
 	case e.HoldUntil != "":
 		r.holds[e.Position] = e
 		r.post(line, line.From, -amount, amount)
+	case e.isRelease():
+		state, _ := r.funds(line.To)
+		line.Change, line.Balance = "0", strconv.FormatInt(state.available, 10)
+		r.statements[line.To] = append(r.statements[line.To], line)
 	case e.Kind == "":
 		r.post(line, line.From, -amount, 0)
 		r.post(line, line.To, amount, 0)

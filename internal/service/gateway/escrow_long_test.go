@@ -83,6 +83,8 @@ func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	b.Restart(&b.Authority.Process)
 	send(accepted(tag("TxId", "F")), "ACSC")
 	resendAll("after the loss")
+	release := read[api.Statement](t, b.payer, "/v1/accounts/0:0/statement").Lines[0]
+	want(t, "the release", fmt.Sprint(release.From, " ", release.Change, " ", release.Reference[:11]), "65535:0 0 taggers for")
 	want(t, "the retry of a transfer with a memo", pay(t, b.payer, memo)[0].Position, paid)
 
 	payAll()

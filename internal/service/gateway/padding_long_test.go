@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -11,9 +12,9 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
@@ -22,7 +23,6 @@ func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
 	pad := func(message, name string, spaces int) string {
 		return strings.ReplaceAll(message, "</"+name+">", strings.Repeat(" ", spaces)+"</"+name+">")
 	}
-	account := func(name, id string) string { return tag(name, tag("Id", tag("Othr", tag("Id", id)))) }
 	for _, to := range []string{"1:85", "1:85 "} {
 		want(t, "a file that pays "+to, b.send(t, b.payer, sample(t, "pain.001", "1:85", to)).statuses(), "ACSC ACSC")
 	}
@@ -31,11 +31,7 @@ func TestSpaceAroundAnIdentifierPaysNothingTwice(t *testing.T) {
 	for i, spaces := range [][]int{{1, 0, 2, 1}, {0, 1}} {
 		id := func(name string) string { return fmt.Sprint(name, i) }
 		paid := pay(t, b.payer, transfer(uint64(i+1), "0:4", "1:4", 5000))[0].Position
-		file := func(name string) string {
-			return message("pain.001.001.09", "CstmrCdtTrfInitn", tag("PmtInf", tag("PmtInfId", id(name))+tag("PmtMtd", "TRF")+
-				tag("ReqdExctnDt", tag("Dt", "2026-03-02"))+tag("Dbtr", "")+account("DbtrAcct", "0:3")+tag("DbtrAgt", "<FinInstnId/>")+
-				tag("CdtTrfTxInf", tag("PmtId", tag("EndToEndId", "E"))+`<Amt><InstdAmt Ccy="TND">1</InstdAmt></Amt>`+account("CdtrAcct", "1:3"))))
-		}
+		file := func(name string) string { return smallFile(id(name), id(name), "E") }
 		for _, c := range []struct{ name, message string }{
 			{"MsgId", file("M")},
 			{"PmtInfId", file("P")},
@@ -82,15 +78,75 @@ func TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed(t *testing
 	old := transfer(0, "0:90", "1:85", 1)
 	old.Key = file.Transactions[0].Entry.Key
 	pay(t, b.payer, old)
-	file, _ = scheme.Read([]byte(sample(t, "pain.001", "SUPPLIERS", " OTHERS")), time.Now())
-	old.Key = file.Transactions[0].Entry.Key
-	pay(t, b.payer, old)
 	b.modernise(t)
 	want(t, "the padded file", b.send(t, b.payer, padded).statuses(), "RJCT AM05 RJCT AC01")
 	want(t, "the trimmed file", b.send(t, b.payer, sample(t, "pain.001")).statuses(), "RJCT AM05 RJCT AC01")
+}
 
-	t.Run("never sent padded again", func(t *testing.T) {
-		got := b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "OTHERS")).statuses()
-		expected.Require(t, got == "RJCT AM05 ACSC", "the trimmed file gets %s", got)
-	})
+// The real e0575b3 hashes identifiers with their space, and claims nothing else.
+func TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace(t *testing.T) {
+	t.Parallel()
+	n := network{e2e.StartProgram(t, e2e.Released(t, "e0575b3"), "--committees=1", "--committee-size=4", "--processors=2", "--accounts=1000",
+		"--currency=TND:3", "--time-limit=90s", "--epoch=3s", "--protocol=4", "--directory", filepath.Join(e2e.Root(), "docs", "directory.csv"))}
+	b := &banks{network: n, payer: callerOf(&n.Gateways[0]), payee: callerOf(&n.Gateways[1])}
+	received := pay(t, b.payee, transfer(1, "1:4", "0:4", 5000))[0].Position
+	file := func(id, endToEnd string) string { return smallFile(id, "P", endToEnd) }
+	cases := []struct{ name, message string }{
+		{"MsgId", file("M1", "E")},
+		{"PmtInfId", file("M2", "E")},
+		{"EndToEndId", file("M3", "E")},
+		{"Id", strings.Replace(file("M4", "E"), "<FinInstnId/>", tag("FinInstnId", tag("BICFI", "HARBNL2AXXX")), 1)},
+		{"TxId", pacs008(credit(1, tag("TxId", "T"), "1", ""))},
+		{"MsgId", pacs008(credit(2, "", "1", ""))},
+		{"RtrId", pacs004("R", tag("OrgnlClrSysRef", received), "1")},
+	}
+	padded := func(i int, space string) string {
+		if c := cases[i]; c.name != "Id" {
+			return strings.Replace(c.message, "</"+c.name+">", space+"</"+c.name+">", 1)
+		}
+		return strings.Replace(cases[i].message, ">0:3<", ">0:3"+space+"<", 1) // so the directory gives the account
+	}
+	var first []uint64
+	began := time.Now()
+	for i := range cases {
+		first = append(first, b.begin(t, b.payer, padded(i, " ")))
+	}
+	n.modernise(t)
+	balances := b.balances(t, 3)
+	for i, c := range cases {
+		for _, again := range []string{c.message, padded(i, "  "), dated(c.message, time.Now())} {
+			report, _ := b.exchange(t, b.payer, messages+"?wait=2s", []byte(again))
+			if said := report.all("TxSts|AddtlInf"); !strings.HasPrefix(said, "PDNG") || !strings.Contains(said, fmt.Sprintf("position %d.", first[i])) {
+				t.Errorf("a copy with another %s gets %s", c.name, said)
+			}
+		}
+		if c.name != "Id" {
+			want(t, "the copy with the same "+c.name, b.begin(t, b.payer, padded(i, " ")), first[i])
+		}
+	}
+	want(t, "the balances", b.balances(t, 3), balances)
+	want(t, "the same row in another file", b.send(t, b.payer, file("M5", "E")).statuses(), "ACSC")
+	want(t, "that under another PmtInfId", b.send(t, b.payer, smallFile("M5", "Q", "E")).statuses(), "ACSC")
+	want(t, "another creditor in an old file", b.send(t, b.payer, strings.NewReplacer(">1:3<", ">1:5<", ">P<", ">Q<").Replace(cases[1].message)).statuses(), "ACSC")
+	b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "U"), "1", "")))
+
+	short := b.another(t, &b.Gateways[0], "--standby", "--horizon=5s", "--keep-undated", "--save-records=1000", "--save-every=500ms")
+	awaitPath(t, callerOf(short), "/readyz")
+	outgrow(t, callerOf(short), 0, first[len(first)-1])
+	want(t, "a copy beyond a horizon", b.send(t, callerOf(short), dated(cases[0].message, began)).statuses(), "PDNG NARR")
+	fresh := dated(file("M6", "E"), time.Now().Add(time.Minute))
+	want(t, "a later file there", b.send(t, callerOf(short), fresh).statuses(), "ACSC")
+}
+
+func dated(message string, at time.Time) string {
+	return strings.Replace(message, "<NbOfTxs>", tag("CreDtTm", at.UTC().Format(time.RFC3339))+"<NbOfTxs>", 1)
+}
+
+// smallFile is a pain.001 that pays one dinar from 0:3 to 1:3.
+func smallFile(id, instruction, endToEnd string) string {
+	account := func(name, id string) string { return tag(name, tag("Id", tag("Othr", tag("Id", id)))) }
+	file := message("pain.001.001.09", "CstmrCdtTrfInitn", tag("PmtInf", tag("PmtInfId", instruction)+tag("PmtMtd", "TRF")+
+		tag("ReqdExctnDt", tag("Dt", "2026-03-02"))+tag("Dbtr", "")+account("DbtrAcct", "0:3")+tag("DbtrAgt", "<FinInstnId/>")+
+		tag("CdtTrfTxInf", tag("PmtId", tag("EndToEndId", endToEnd))+`<Amt><InstdAmt Ccy="TND">1</InstdAmt></Amt>`+account("CdtrAcct", "1:3"))))
+	return strings.Replace(file, tag("MsgId", document(file).all("MsgId")), tag("MsgId", id), 1)
 }

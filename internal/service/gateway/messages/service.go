@@ -23,6 +23,7 @@ type Service struct {
 
 	settlement []AccountRange
 	backlog    sync.Map // a set of queuedName
+	old        oldPayments
 }
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
@@ -30,7 +31,9 @@ type Service struct {
 func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []AccountRange, directory iso20022.Directory) *Service {
 	scheme := iso20022.SchemeOf(v.Genesis)
 	scheme.Directory = directory
-	return &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}
+	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}
+	s.old.turn = make(chan struct{}, 1)
+	return s
 }
 
 // decrypt returns the details in the memo of an entry between two processors, of which this is one.

@@ -104,11 +104,12 @@ const renameAfter = 20 * time.Millisecond
 // log commits what is due for some transactions, and notes what the log says. One is named again if its era ends first. There is an
 // error only if nothing has been submitted.
 func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.Entry) ([]client.Result, error)) error {
-	if len(indexes) == 0 {
-		return nil
-	}
 	overtime, _, cancel := x.Overtime(ctx)
 	defer cancel()
+	indexes, err := x.withoutOldCopies(overtime, indexes)
+	if len(indexes) == 0 {
+		return err
+	}
 	n, err := x.naming(overtime)
 	if err != nil {
 		return err

@@ -27,6 +27,8 @@ type facts struct {
 	trimmedIsFree bool
 	// lookAlike is the position of its mark under a lost memo key, which stands before an entry that may be a copy.
 	lookAlike uint64
+	// oldCopy, if not nil, says that an earlier release may have logged it under other keys: see padding.go.
+	oldCopy *iso20022.Status
 	// rejectedBefore and fenced say that an earlier release has rejected it under other keys: see rejections.go. The first is the code.
 	rejectedBefore string
 	fenced         bool
@@ -83,6 +85,8 @@ func decide(t *iso20022.Transaction, f *facts) verdict {
 		return decideTaken(t, f)
 	case f.rejectedBefore != "":
 		return verdict{status: rejectedBefore(t, f.rejectedBefore, "")}
+	case f.oldCopy != nil:
+		return verdict{status: *f.oldCopy}
 	case f.lookAlike != 0:
 		return verdict{status: iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
 			"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", f.lookAlike), giveFormerKey)}
@@ -153,7 +157,7 @@ func rejectedBefore(t *iso20022.Transaction, code, more string) iso20022.Status 
 	return iso20022.Rejection(&iso20022.Fault{Code: code, Reason: reason})
 }
 
-const giveFormerKey = "Sending the same again will not help, unless the gateway gets that memo's key with --former-key-file."
+const giveFormerKey = "Sending the same again will not help, unless the gateway gets its tagger, or --former-key-file."
 
 // unsure is for a transaction that may or may not be the one that is logged under its key. If that was not paid, this
 // one is rejected either way, since the key is spent, and only the reason is in doubt. Otherwise no final status is sure.

@@ -1,12 +1,17 @@
 package env
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
 
 // Foreign is the positions of one block to which the processor is no party.
 type Foreign struct {
 	After, Through uint64
 	Except         []uint64 // ascending
 	Time           int64    // the block's
+	Protocol       ledger.Protocol
 }
 
 // Has reports whether a position is one of them.

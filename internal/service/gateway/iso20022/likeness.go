@@ -1,0 +1,68 @@
+package iso20022
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Likeness is the same for a payment or a return and for any copy with other space around its identifiers or accounts. Unlike a key,
+// it can be computed from the log. So it has only what every release has carried, and two transactions can share one.
+type Likeness uint64
+
+func likeness(e *ledger.Entry, texts ...string) Likeness {
+	for i := range texts {
+		texts[i] = Bare(texts[i])
+	}
+	sum := canon.Sum("message-likeness", fmt.Appendf(nil, "%d/%t/%q", e.Amount, e.Returns != 0, texts))
+	return Likeness(binary.BigEndian.Uint64(sum[:]))
+}
+
+func likenessOf(e *ledger.Entry, message, creditor string, id IDs) Likeness {
+	switch {
+	case id.HasTxID():
+		return likeness(e, id.Transaction)
+	case e.Returns != 0: // no return carries its MsgId
+		return likeness(e, "", fmt.Sprint(e.Returns), "")
+	}
+	return likeness(e, message, id.Instruction, id.EndToEnd, cmp.Or(creditor, e.To.String()))
+}
+
+// creditorOf tells apart the rows of a file that have no identifiers.
+func creditorOf(payment node) string {
+	n := payment.quiet().at("CdtrAcct")
+	if account, ours := meantBy(n); ours {
+		return account.String()
+	}
+	return accountText(n)
+}
+
+func visibleLikeness(e *ledger.Entry) Likeness {
+	return likeness(e, fmt.Sprint(e.Returns, e.To.Processor), e.Reference)
+}
+
+// LoggedLikeness returns that of an entry, whose details are nil if they cannot be read.
+func LoggedLikeness(e *ledger.Entry, d *Details) Likeness {
+	if d == nil {
+		return visibleLikeness(e)
+	}
+	id := IDs{Instruction: d.text("PmtId/InstrId"), EndToEnd: d.text("PmtId/EndToEndId"), Transaction: d.text("PmtId/TxId") + d.text("RtrId")}
+	return likenessOf(e, d.text("MsgId"), creditorOf(node{element: d.root}), id)
+}
+
+// Likenesses returns each LoggedLikeness that a copy of the transaction can have.
+func (t *Transaction) Likenesses() []Likeness {
+	return []Likeness{likenessOf(&t.Entry, t.message, t.creditor, t.IDs), visibleLikeness(&t.Entry)}
+}
+
+// MayPredate reports whether the transaction's message may have been made by a time, if its sender's clock is about right.
+func (t *Transaction) MayPredate(at time.Time) bool {
+	if !t.created.zoned {
+		at = at.Add(widestZone)
+	}
+	return !t.created.After(at.Add(imminent))
+}
