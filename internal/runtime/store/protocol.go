@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -39,7 +41,9 @@ func codeMark(protocol *uint64) canon.Value {
 func (m *protocolMark) open(root folder) error {
 	m.dir = root.at(root.join("log"))
 	file, err := m.dir.openSegment(markSegment)
-	if err != nil {
+	if errors.Is(err, disk.ErrUnsynced) {
+		return err
+	} else if err != nil {
 		return format.Refusal(err)
 	}
 	defer file.Close()

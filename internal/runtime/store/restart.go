@@ -59,6 +59,8 @@ func (f folder) finishGivingUp() error {
 	aside := f.at(f.join(givingUp))
 	if _, err := f.fs.Stat(aside.path); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	names, err := f.fs.List(f.path)
 	if err != nil {
