@@ -178,6 +178,7 @@ func prepareRestore(t testing.TB, sources string, shape restoreShape) *restoring
 		key.Seed, key.VoteSeed = r.keys.Identities[id][:32], seed[:]
 		node := config.Node{
 			ID: ledger.ValidatorID(id), Genesis: filepath.Join(home, "genesis.json"), Key: path + ".key", DataDir: path + ".data", HTTP: addresses[4+id],
+			WaiveSilent: true, // no processor runs here
 		}
 		if id < 3 {
 			node.DataDir = filepath.Join(sources, fmt.Sprint(id))
