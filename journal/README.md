@@ -151,6 +151,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Checking real processes from outside](independent-check.md): written from the documents alone, it judges what clients saw against the audited log.
 - [Trying it as a user](trying-it-as-a-user.md): what held and what failed with other inputs than the tests use.
 - [The checks in twenty minutes](ci-in-twenty-minutes.md): stages run side by side, each on cores of its own.
+- [Tests run the protocol that ships](tests-of-the-latest-protocol.md): a shape that names no protocol has the latest, and what failed when it first did.
 - [Whole programs in simulated time](whole-programs-in-simulated-time.md): a dialer and a listener in memory, so that no limit on a wait depends on the machine.
 - [Testing an upgrade from the real previous release](testing-a-real-upgrade.md): built from the repository's history.
 - [The table of faults, simulated](fault-table.md): each kind of failure has a target, and a trial under the cost model.

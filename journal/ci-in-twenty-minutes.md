@@ -38,6 +38,6 @@ four networks kept about three cores busy. No limit, workload or seed has change
 **What failed.** Two workers for each planted bug, and eight bugs at once, took 33 CPU-minutes in place of 48. But two hunts then ran on alone for minutes, so it was not kept.
 
 **Luck that is left.** Those two bugs, `new-view-without-a-quorum` and `endorsement-not-taken-from-the-lock`, were first caught at seeds 5,832 and 3,359 of the 20,000 allowed. All others were caught by seed 212.
-A change of behaviour plays other runs, so at those rates about one such change in thirty would miss one. They need scenarios that aim at them.
+A change of behaviour plays other runs, so at those rates about one such change in thirty would miss one. They need scenarios that aim at them. *They [have them now](tests-of-the-latest-protocol.md#planted-bugs).*
 
 **Cost.** Stages no longer contend for cores, and contention has found real bugs. `CONTEND=1 .ci/run` brings it back. They still share the disk.
