@@ -63,3 +63,13 @@ func TestRefusedReturnsAreJudgedForEachPayer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReturnThatWasNeverPaidExcusesALoggedRejection(t *testing.T) {
+	j := new(judge)
+	for _, told := range [][2]string{{"A", "PDNG"}, {"A", "ACSC"}, {"B", "PDNG"}, {"B", "RJCT"}, {"C", ""}} {
+		j.ops = append(j.ops, &op{Message: &message{Family: "pacs.004", From: "0:0", To: "1:0", ID: told[0], Got: reply{Status: told[1]}}})
+	}
+	if counts := j.unpaidReturns(); counts[1] != 2 || len(counts) != 1 {
+		t.Errorf("the counts are %v", counts)
+	}
+}

@@ -95,6 +95,7 @@ func TestWhatIsSaidOfAMessageThatWasNotMet(t *testing.T) {
 		{sample(t, "sepa.008"), paid.InPart(940, 1000), "paid in part"},
 		{sample(t, "sepa.008"), Rejection(&Fault{Code: Duplicate}), "may have been paid"},
 		{refusal, paid, "too late"},
+		{refusal, NotTaken(&Fault{Code: BadFormat}), "correct it"},
 		{strings.Replace(refusal, "</GrpHdr>", "<Novel/></GrpHdr>", 1), paid, "too late"},
 	} {
 		m := Message{Family: CreditTransfer, Definition: "pacs.008.001.08", ID: "M", Transactions: make([]Transaction, 1)}
