@@ -121,11 +121,11 @@ func readRecords(r io.Reader, visit func(record)) error {
 		} else if err != nil {
 			return err
 		}
-		key, from, to, amount, status, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[8]
+		key, from, to, amount, status, position, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[6], c[8]
 		visit(record{
 			payment: maphash.Comparable(recordSeed, [...]string{key, from, to, amount, reference}),
 			result:  maphash.Comparable(recordSeed, [8]string(c[1:])), // a row may move to another line
-			status:  status, logged: status == api.Committed || status == rejected,
+			status:  status, logged: status == api.Committed || status == rejected && position != "",
 		})
 	}
 }
