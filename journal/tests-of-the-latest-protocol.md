@@ -37,7 +37,7 @@ The first guess was protocol 4's pace, since six seeds were all slower under it.
 | `TestAnAggregatorMustSpeakForItsRow` | Its slots are all fenced, so the epoch was cut short at the eighth header, and it went on speaking for a row that had been drawn again | It begins in an epoch that cannot be cut, and checks that |
 | `TestAFleetWithNoWorkingCommitteeLetsMembersRejoin` | The same cut seated reserves before some nonces were sealed. All voted within 5 s | Likewise, so that no draw helps |
 | `TestBackfillYields` | A block whose seal the next one names counts as 32 KiB and not 152, so its pace allowed eight blocks a second | A pace for each kind, with the same count of requests |
-| `TestAManifestLeadsToNoForgery` | Ancestry leads past one withheld block, so no manifest was asked for | Four are withheld, and one under protocol 3 |
+| TestAManifestLeadsToNoForgery, since removed with the code that it tested | Ancestry leads past one withheld block, so no manifest was asked for | Four are withheld, and one under protocol 3 |
 | `TestABlockThatNobodyHasHoldsUpNoOthers` | Its expected failure passed, since ancestry leads past the block | The latest must fill every other hole |
 | `TestNoReadRestsOnAValidatorsWord` | A processor gets its part of a manifest, which the liar did not forge | It does, and the test runs under each protocol |
 | `TestReservesAndRemovals` | An operator without validators signed | `Approve` asks the roster who counts |
