@@ -311,7 +311,7 @@ def clocks(r):
 
 @scenario(epoch="4s", shape="1x4", rate=LIGHT)
 def fast_clocks(r):
-    """H10: all validators' clocks are an hour fast for a moment, and are then put right."""
+    """H10: all validators' clocks are an hour fast for 20 s from a start, and are then put right."""
     if platform.machine() != "x86_64":
         return print("   skipped: it needs x86-64")
     s = Operator(r)
@@ -320,14 +320,16 @@ def fast_clocks(r):
     for v in r.all:
         v.kill()
         v.clock = 3600
-    r.clients.working, r.ruined = False, True  # the judge takes the log's time for the true one
-    each(r.all, Process.start)
-    s.claim("O4", s.pays(s.payer), "the log moves while all clocks are fast")
-    time.sleep(3)
-    fresh("with fast clocks")
-    each(r.all, lambda v: v.set_clock(0))
-    time.sleep(2)
+    with r.span("no-quorum"):  # the judge holds every answer's time to the true one
+        for v in r.all:
+            v.cut, v.back = True, False
+        each(r.all, Process.start)
+        time.sleep(20)
+        each(r.all, lambda v: v.set_clock(0))
+    for v in r.all:
+        v.cut = False
     s.claim("B9", s.pays(s.payer, 60), "a transfer commits within 60 s once all clocks are right again")
+    fresh("with true clocks again")
 
 
 @scenario(epoch="900s", shape="4x4", rate=LIGHT)

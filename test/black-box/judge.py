@@ -784,20 +784,8 @@ def judge_folder(folder):
     return Judge(*load(folder)).verdict()
 
 
-# The scenarios that show an open bug, with the promises that it breaks. Each must break exactly those.
-EXPECTED = {"fast-clocks": (104, {"B9", "G1", "P18"})}
-
-
-def as_expected(verdict):
-    bug, promises = EXPECTED.get(verdict["run"].split(",")[0], (None, set()))
-    met = set(verdict["broken"]) == promises
-    if bug:
-        print(f"{'expected failure' if met else 'NOT AS EXPECTED'}: {verdict['run']}: bug {bug} breaks {' '.join(sorted(promises))}")
-    return met
-
-
 def report(verdicts):
-    """Prints one line for each promise. Gives 1 unless exactly the expected ones are broken, or if the checker itself failed."""
+    """Prints one line for each promise. Gives 1 if any is broken, or if the checker itself failed."""
     for v in verdicts:
         print(f"{v['run']}: {v['calls']} calls, {v['events']} events, {v['entries']} entries, {v['faults']} faults")
         for note in v["notes"] + ["MISTAKE OF THE CHECKER: " + m for m in v["mistakes"][:3]]:
@@ -811,4 +799,4 @@ def report(verdicts):
                 print(f"         {v['run']}: {v['broken'][promise][0]}")
         else:
             print(f"{promise:4} held ({checks} checks in {len(tried)} runs)" if tried else f"{promise:4} not exercised")
-    return int(any([not as_expected(v) or v["mistakes"] for v in verdicts]))
+    return int(any([v["broken"] or v["mistakes"] for v in verdicts]))

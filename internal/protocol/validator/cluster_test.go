@@ -34,6 +34,9 @@ type cluster struct {
 	// distance, if not nil, does the same for every message between two validators.
 	distance func(from, to ledger.ValidatorID) time.Duration
 
+	// speaking has the processors whose clients knock and answer, with the errors of their clocks.
+	speaking map[ledger.ProcessorID]time.Duration
+
 	log      *chain.State // follows the first validator to commit each block
 	blocks   []*proof.Block
 	sealedAt []time.Time
@@ -46,8 +49,11 @@ type node struct {
 	*Validator
 	dead   bool
 	clock  time.Duration // by which it is fast
+	jumped time.Duration // by which its wall clock alone has moved
 	wakeAt time.Time
 }
+
+func (v *node) reads(now time.Time) time.Time { return testnet.Stepped(now.Add(v.clock), v.jumped) }
 
 type letter struct {
 	at       time.Time
@@ -62,7 +68,7 @@ func newCluster(t *testing.T, shape testnet.Shape, clocks ...time.Duration) *clu
 		t:       t,
 		network: n,
 		params:  n.Genesis.Params,
-		now:     testnet.Start,
+		now:     testnet.Monotonic(testnet.Start),
 		log:     chain.New(n.Roster, n.Scheme),
 		events:  map[string]int{},
 	}
@@ -126,7 +132,7 @@ func (c *cluster) deliver(l letter) {
 		c.post(l.to, l.from, &wire.Blocks{Request: m.Request, Height: height, Blocks: c.blocks[min(m.From-1, height):height]})
 		return
 	}
-	v.Receive(c.now.Add(v.clock), wire.ToValidator(l.from), l.message)
+	v.Receive(v.reads(c.now), wire.ToValidator(l.from), l.message)
 	v.wakeAt = c.now
 }
 
@@ -149,8 +155,8 @@ func (c *cluster) post(from, to ledger.ValidatorID, m wire.Message) {
 
 func (c *cluster) step(id ledger.ValidatorID) {
 	v := c.nodes[id]
-	effects, deadline := v.Step(c.now.Add(v.clock))
-	if v.wakeAt = deadline.Add(-v.clock); v.wakeAt.After(c.now) && v.wakeAt.Sub(c.now) < time.Microsecond {
+	effects, deadline := v.Step(v.reads(c.now))
+	if v.wakeAt = c.now.Add(deadline.Sub(v.reads(c.now))); v.wakeAt.After(c.now) && v.wakeAt.Sub(c.now) < time.Microsecond {
 		v.wakeAt = c.now.Add(time.Microsecond) // no timer is finer, and rounding can move a deadline by a nanosecond at each step
 	}
 	if err := v.CheckInvariants(); err != nil || effects.Fatal != nil {
@@ -161,6 +167,8 @@ func (c *cluster) step(id ledger.ValidatorID) {
 			c.post(id, ledger.ValidatorID(e.To.ID), e.Message)
 		} else if answer, ok := e.Message.(*wire.Booking); ok && !answer.Booked {
 			c.refused = answer.Round
+		} else if inquiry, ok := e.Message.(*wire.Inquiry); ok {
+			c.answer(v, e.To, inquiry)
 		}
 	}
 	for _, e := range effects.Events {
@@ -227,7 +235,7 @@ func (c *cluster) book(round uint64, b *ledger.Bundle) int {
 
 func (c *cluster) submit(to ledger.ValidatorID, round uint64, b *ledger.Bundle) {
 	if v := c.nodes[to]; !v.dead {
-		v.Receive(c.now.Add(v.clock), wire.Peer{Role: wire.Processor}, &wire.Submit{Round: round, Bundles: []*ledger.Bundle{b}})
+		v.Receive(v.reads(c.now), wire.Peer{Role: wire.Processor, ID: uint16(b.ID.Processor)}, &wire.Submit{Round: round, Bundles: []*ledger.Bundle{b}})
 		v.wakeAt = c.now
 	}
 }
