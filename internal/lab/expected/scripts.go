@@ -27,6 +27,5 @@ func init() {
 
 // Scripts is the list. A fix takes its script off it.
 var Scripts = []Script{
-	{Bug: 104, Path: "promises/known-104-fast-clocks.py"},
 	{Bug: 115, Path: "promises/known-115-one-payer-delays-another.py"},
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -86,6 +87,7 @@ func TestVerdict(t *testing.T) {
 				"validators 0 (operator 0), 1 (operator 1), 4 (operator 0) and 1 more are down.",
 		},
 		{func(p *picture) { halt(p); lose(p, 3) }, "bad: Nothing sealed for 9s: the seal's leader, validator 3 (operator 3), is down"},
+		{func(p *picture) { halt(p); p.source.Waits = &validator.Wait{Advice: "processors [2] are silent"} }, "says that processors [2] are silent."},
 		{halt, "bad: Nothing sealed for 9s: a quorum seems to run"},
 		{func(p *picture) { p.samples = []sample{{P99: 4200}, {P99: 200}} }, "late: Clients have waited 4.2 s."},
 		{func(p *picture) { p.heard = start.Add(-time.Minute) }, "bad: No validator answers."},

@@ -1,0 +1,59 @@
+package writer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// inquire returns what the Writer answers validator 2, which is at a height. Either may be nil.
+func (u *user) inquire(height uint64) (word *wire.Observation, shown *wire.Status) {
+	u.step()
+	u.sent = nil
+	u.Receive(u.world.now, 2, &wire.Inquiry{Nonce: ledger.Nonce{7}, Height: height})
+	u.step()
+	for _, e := range u.sent {
+		if m, ok := e.Message.(*wire.Observation); ok && m.Nonce == (ledger.Nonce{7}) {
+			word = m
+		} else if m, ok := e.Message.(*wire.Status); ok && word == nil {
+			shown = m
+		}
+	}
+	return word, shown
+}
+
+func TestAWriterInAStallSaysWhatItSawAndWhatTimeItIs(t *testing.T) {
+	w, wall := backedUp(t), testnet.Start.Add(time.Hour)
+	u := w.start(func(c *Config) { c.WallClock = func() time.Time { return wall } })
+	w.run(10 * time.Second)
+	w.stalled = true
+	w.run(3 * time.Second)
+	head := &w.State.Head().Header
+	word, shown := u.inquire(head.Height - 2)
+	if word == nil || word.Height != head.Height || word.Roster != head.Roster || word.Clock != wall.UnixNano() || shown == nil || shown.Head.Header != *head {
+		t.Fatalf("it answers %+v, after showing %+v", word, shown)
+	}
+	if word, _ = u.inquire(0); word != nil {
+		t.Error("a validator can have it answer as often as it likes")
+	}
+	w.run(time.Second)
+	if word, shown = u.inquire(head.Height); word == nil || shown != nil {
+		t.Errorf("a second later it answers %+v, after showing %+v", word, shown)
+	}
+}
+
+// The folders of e0575b3 have no seal. Such a Writer cannot stop a fleet, but it does not consent to the loss of what it has followed.
+func TestAWriterWithoutASealNamesItsCursor(t *testing.T) {
+	for name, index := range map[string]*MemoryIndex{"an empty folder": NewMemoryIndex(1), "only a cursor": otherLog(t, 20)} {
+		w := newWorld(t, testnet.Shape{})
+		w.stalled, w.tamper = true, func(ledger.ValidatorID, wire.Message) wire.Message { return nil }
+		u := w.start(withIndex(index))
+		w.run(2 * time.Second)
+		if word, _ := u.inquire(0); word == nil || word.Height != index.Cursor().Height {
+			t.Errorf("%s: it has followed to height %d, and answers %+v", name, index.Cursor().Height, word)
+		}
+	}
+}
