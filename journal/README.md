@@ -34,6 +34,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Fences, or waiting as ISS does](fences.md): the seal closes a late slot, so that one stalled committee cannot hold up the log.
 - [Who leads the seal](seal-succession.md): a fixed order from the roster, since liars can steer any ranking.
 - [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
+- [After a gap, silence is not consent](silence-is-not-consent.md): a fleet that has restarted asks half of the processors what they last saw, and what time it is.
 - [A restart order retires every earlier signature](restart-orders.md): after lost blocks, operators name the last header, and votes are signed under their order.
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.
@@ -224,7 +225,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [H16: with no wait, a payment's later returns were never submitted](bug-h16-returns-that-do-not-wait.md): the search for a free key outlasts the wait.
 - [H8: calls hung while the feed was behind](bug-h8-stuck-feed.md): no call waits for the loop after its context has ended.
 - [H9: timeouts stayed long after healing](bug-h9-slow-after-healing.md): no doubling, and a call for an older view is answered.
-- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): still open, with a proof that any fix breaks a promise about time.
+- [H10: clocks that were all fast stop the log (open)](bug-h10-fast-clocks.md): a proof that any fix among validators alone breaks a promise about time.
 - [H10: a gateway's clock stopped its payments, or made it drop events](bug-h10-clock-steps-gateway.md): mended before; the client counts only the time that passes.
 - [H11: after 7.3 MB of amendments, no blackout ended](bug-h11-many-amendments.md): every Status carried all of them, and outgrew a frame.
 - [H12: thawed validators were slow to give their committee its quorum (partly open)](bug-h12-slow-after-a-long-freeze.md): they ask again sooner. Their replay can still pass the bound.

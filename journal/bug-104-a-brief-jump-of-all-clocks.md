@@ -1,6 +1,6 @@
 # 104: a brief jump of all clocks stopped the log for as long as the jump (partly open)
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [silence is not consent](silence-is-not-consent.md).
 
 **How it shows.** [The earlier entry](bug-h10-fast-clocks.md) has the symptom, its finder, and the proof that no rule mends every case.
 

@@ -26,7 +26,7 @@ And a seal was verified from the validator's present roster, which failed if bot
 A contradicted client now sends its seal to the whole fleet, and keeps its connections for 5 s (`client/testimony.go`). It takes no work meanwhile, and is not ready: at first `/readyz` still passed, which only its finder's script checks. `TestAContradictedClientStillShowsItsSealToASlowerValidator` fails without that.
 
 **Still open.** As in 102, pruning may leave no block that the client can compare and verify. And a folder that e0575b3 wrote last has no seal, so a gateway that is refused from its first start on can show none.
-`TestAWriterThatHasOnlyACursorHasASealToShow` is expected to fail. Answering a bare hash with a header would tell any stranger any header.
+*Under protocol 6, [its silence keeps the second log from beginning](silence-is-not-consent.md).* Answering a bare hash with a header would tell any stranger any header.
 A model that checked this named a fix that is untried: validators say only that the hash is not theirs, and f+1 such words stop the gateway, without a proof.
 
 **Tests.** `TestARefusedClientLearnsOfASecondLogAndNothingElse`, `TestARefusedClientsSealReachesAValidatorThatMayBeBehind`, `TestAContradictionReachesBothSidesWhateverTheirAmendments` and, with real programs, `TestAGatewayWhoseRotationWasLostFindsTheSecondLog`. The finder's script passes.

@@ -1,6 +1,6 @@
 # H10: clocks that were all fast stop the log (open)
 
-Date: 2027-01-05. Commit: f94e435. Status: current.
+Date: 2027-01-05. Commit: f94e435. Status: superseded by [silence is not consent](silence-is-not-consent.md).
 
 **How it shows.** All validators' clocks are a day fast for 5 s, and are then put right. Nothing is sealed for a day. No answer is wrong.
 An independent review of consensus found it.
