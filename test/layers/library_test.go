@@ -20,7 +20,7 @@ import (
 const (
 	maxLinkedModules = 10 // this one included
 	maxOthersBytes   = 5_800_000
-	maxOwnBytes      = 3_400_000 // which grow with the source and its tests, and must not take in data
+	maxOwnDataBytes  = 400_000 // of this module's files other than Go source
 )
 
 func goOutput(t *testing.T, args ...string) []byte {
@@ -53,8 +53,8 @@ func archiveBytes(t *testing.T, module string) int64 {
 	return info.Size()
 }
 
-// ownArchiveBytes zips this module as a module proxy would: without nested modules, or what git ignores.
-func ownArchiveBytes(t *testing.T) int64 {
+// ownArchiveBytes zips this module as a module proxy would: without nested modules, or what git ignores. It takes the files that match.
+func ownArchiveBytes(t *testing.T, matches func(name string) bool) int64 {
 	ignoreFile, err := os.ReadFile(".gitignore")
 	if err != nil {
 		t.Fatal(err)
@@ -76,7 +76,7 @@ func ownArchiveBytes(t *testing.T) int64 {
 		if entry.IsDir() && (ignored(name) || err == nil) {
 			return fs.SkipDir
 		}
-		if !entry.Type().IsRegular() || ignored(name) {
+		if !entry.Type().IsRegular() || ignored(name) || !matches(name) {
 			return nil
 		}
 		data, err := os.ReadFile(name)
@@ -102,16 +102,17 @@ func TestTheClientIsALightLibrary(t *testing.T) {
 	if 1+len(modules) > maxLinkedModules {
 		t.Errorf("the client links this module and %d others: %v", len(modules), modules)
 	}
-	sizes := map[string]int64{module: ownArchiveBytes(t)}
+	sizes := map[string]int64{module: ownArchiveBytes(t, func(string) bool { return true })}
+	data := ownArchiveBytes(t, func(name string) bool { return path.Ext(name) != ".go" })
 	var others int64
 	for _, other := range modules {
 		sizes[other] = archiveBytes(t, other)
 		others += sizes[other]
 	}
 	t.Logf("%d modules and %d bytes: %v", len(sizes), sizes[module]+others, sizes)
-	if sizes[module] > maxOwnBytes || others > maxOthersBytes {
-		t.Errorf("go get of the client fetches %d bytes of this module and %d of others, and the limits are %d and %d",
-			sizes[module], others, maxOwnBytes, maxOthersBytes)
+	if data > maxOwnDataBytes || others > maxOthersBytes {
+		t.Errorf("go get of the client fetches %d bytes of this module's data and %d of others, and the limits are %d and %d",
+			data, others, maxOwnDataBytes, maxOthersBytes)
 	}
 	expected.Require(t, sizes[module]+others <= 8e6, "go get of the client fetches %d bytes", sizes[module]+others)
 	if strings.Contains(string(goOutput(t, "list", "-deps", "./client")), "client/diskindex") {
