@@ -612,13 +612,20 @@ class Judge:
         elif c["status"] == 200 and a.get("status") == "committed":
             self.check("P4 G1", self.same(e, a) and ("transfer" not in a or contents("transfer", a["transfer"]) == contents(e["kind"], e)), f"{a}, but the log has {e}", c)
 
+    def may_withhold(self, e: dict, processor: int) -> bool:
+        """Whether an entry is another's, and may be of protocol 3. Only upgrade has that, until an epoch and an eighth after its first amendment."""
+        if self.start["scenario"] != "upgrade" or e["processor"] == processor or e["kind"] == "lapse":
+            return False
+        params = self.start["params"]
+        return e["ns"] <= self.entry(min(self.decrees))["ns"] + params["epoch_rounds"] * params["round_ns"] * 9 // 8
+
     def receipt(self, c, query):
         a, parts = c["answer"], c["path"].split("/")
         if parts[2] == "receipts" and (e := self.entry(int(parts[3]))):
             party = c["p"] == e["processor"] or c["p"] in (owner(e["from"]), owner(e["to"])) and e["outcome"] in MOVED
             if c["status"] in (200, 403) and not party and c["p"] != owner(e["to"]):
                 self.check("P12", c["status"] == 403, f"got the receipt of {e}", c)
-            if party and e["position"] <= self.known(c["t0"], c["gw"])[1]:
+            if party and e["position"] <= self.known(c["t0"], c["gw"])[1] and not (c["status"] == 403 and self.may_withhold(e, c["p"])):
                 self.check("P11", c["status"] not in (403, 404, 410), f"{c['status']} for the receipt of {e}", c)
         if parts[2] == "transfers" and c["status"] == 404 and a["code"] == "unknown_key":
             self.lookup(c, query)
