@@ -208,7 +208,7 @@ func (f *founding) writeValidator(d Dir, id ledger.ValidatorID) error {
 	settings := config.Node{
 		ID: id, Genesis: up.Genesis(), Key: up.ValidatorKey(id), DataDir: up.ValidatorData(id),
 		Listen: listenOn(f.sites[id].address), HTTP: listenOn(f.plan.Validators[id].Admin),
-		WaiveSilent: true, // a trial's processors come and go with each bench
+		WaiveSilent: or(f.shape.Protocol, ledger.LatestProtocol) >= ledger.Protocol6, // a trial's processors come and go with each bench
 	}
 	settings.Retention.Keep = f.shape.keep()
 	return errors.Join(f.key(config.Validator, int(id)).Write(d.ValidatorKey(id)), settings.Write(d.ValidatorConfig(id)),

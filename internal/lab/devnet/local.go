@@ -139,15 +139,11 @@ func (l *Local) foundOrResume(shape Shape) (err error) {
 	if l.Genesis, err = l.Dir.ReadGenesis(); err != nil {
 		return err
 	}
-	if err := errors.Join(shape.Matches(l.Genesis), shape.checkKeep()); err != nil || !l.Resumed {
+	if err := errors.Join(shape.Matches(l.Genesis), shape.checkKeep()); err != nil || !l.Resumed || shape.Keep == nil {
 		return err
 	}
 	return each(len(l.Genesis.Validators), func(id int) error {
-		path := l.Dir.ValidatorConfig(ledger.ValidatorID(id))
-		if err := config.Change(path, "waive_silent", "true"); err != nil || shape.Keep == nil { // an earlier release may have founded it
-			return err
-		}
-		return config.Change(path, "retention.keep", shape.keep().String())
+		return config.Change(l.Dir.ValidatorConfig(ledger.ValidatorID(id)), "retention.keep", shape.keep().String())
 	})
 }
 
@@ -191,6 +187,11 @@ func (l *Local) describe(options Options) error {
 		return err
 	}
 	l.Validators, l.Gateways = l.Dir.validators(program, plan), make([]Gateway, gateways)
+	if l.Genesis.Protocol < ledger.Protocol6 { // 537f0ad may run here again, and could not read a file that had this setting
+		for i := range l.Validators {
+			l.Validators[i].Env = append(l.Validators[i].Env, "TIDEWATER_WAIVE_SILENT=true")
+		}
+	}
 	for p := range l.Gateways {
 		if l.Gateways[p], err = l.Dir.gateway(program, ledger.ProcessorID(p), plan.Gateways[p]); err != nil {
 			return err
