@@ -35,6 +35,7 @@ are all that is left for a key that 537f0ad lost, so both stay.
 
 - A key that was lost before any gateway of this release had logged a message with it at hand has no deposit. Nothing shows whether it named anything, so messages are taken as before.
 - The deposit is submitted just before the first message, and is not awaited, so that a stall holds up no request. The two could be in different bundles, and the gateway lost between their seals.
+- Whoever can log for the processor can take a deposit's key first, and validators can lose its block. The tagger then never comes back.
 - If the authority has lost its own key of that time, no release comes. `--forget-lost-identifiers` then ends the wait. The authority's own messages have no deposit.
 
 **Tests.** `TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder` replaces the script of bug 113. It adds rotations on both sides, a second loss with a suspension, and a horizon.
