@@ -181,3 +181,11 @@ func TestAnImportPassesLostBlocksByAFoldersHashes(t *testing.T) {
 		t.Errorf("the folder has changed from %s to %s", before, fs.String())
 	}
 }
+
+func TestAnImportRefusesAnotherNetworksFolder(t *testing.T) {
+	own, _ := twins(ledger.LatestProtocol)
+	store := holding(t, told().written(t), "/own", own, own.Blocks[99:])
+	if _, err := store.Import(t.Context(), Import{Roster: own.State.Roster(), Folders: []string{dir}}); !errors.Is(err, ErrMisplaced) {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -92,6 +92,10 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 			shares[file], _ = os.ReadFile(file)
 		}
 	}
+	firstHashes := func(id int) string {
+		all, _ := os.ReadFile(filepath.Join(c.Validators[id].DataDir, "header-hashes"))
+		return string(all[:min(len(all), 15*32)])
+	}
 	for id := 1; id < 5; id++ {
 		c.Wipe(&c.Validators[id].Process)
 		c.Restart(&c.Validators[id].Process)
@@ -99,6 +103,9 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	rotten := c.stored(0, "volumes/*/*")[0]
 	check(t, os.WriteFile(rotten, append(slices.Clone(shares[rotten][:len(shares[rotten])-3]), "rot"...), 0o600))
 	c.awaitAll(c.Validators, "be complete", isComplete)
+	for id := 1; id < 5; id++ {
+		e2e.Eventually(t, fmt.Sprint("validator ", id, " to have the hashes of dropped blocks"), func() bool { return firstHashes(id) == firstHashes(0) })
+	}
 	for file, before := range shares {
 		e2e.Eventually(t, file+" to be as it was", func() bool { now, _ := os.ReadFile(file); return slices.Equal(now, before) })
 	}

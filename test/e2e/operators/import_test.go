@@ -3,6 +3,8 @@
 package operators
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -64,6 +66,14 @@ func TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour(t *testing.T) {
 		if result := c.importing(0, wrong); result.Code == 0 || !strings.Contains(result.Stderr, wrong) {
 			t.Errorf("%s gives %+v", wrong, result)
 		}
+	}
+	if empty := c.importing(0, "--set", "data_dir="+t.TempDir(), disks[0]); empty.Code == 0 || !strings.Contains(empty.Stderr, "once it has caught up") {
+		t.Errorf("an empty validator gives %+v", empty)
+	}
+	seals, err := os.ReadFile(c.path("log.raw.seals"))
+	check(t, cmp.Or(err, os.Link(c.path("log.raw"), c.path("cut.raw")), os.WriteFile(c.path("cut.raw.seals"), seals[:4+binary.BigEndian.Uint32(seals)+9], 0o600)))
+	if cut := c.importing(0, "--first", "2", c.path("cut.raw")); cut.Code == 0 || !strings.Contains(cut.Stderr, "its seal is missing") {
+		t.Errorf("an export with only its first seal gives %+v", cut)
 	}
 	if done := c.imports(0, "--first", "2", "--last", "3", c.path("log.raw")); done != (imported{Imported: 2}) {
 		t.Errorf("two blocks of the export give %+v", done)
