@@ -14,7 +14,8 @@ So did the table of faults, every new plot of the search, and most tests of the 
 | A shape without a protocol has the latest, and only a test of an old rule names one | Chosen. It follows `ledger.LatestProtocol` by itself |
 
 `TestAShapeThatNamesNoProtocolHasTheLatest` and `TestEveryKindOfRunHasTheLatestProtocol` keep it so. `testnet.UnderEachProtocol` now counts up to the latest too.
-Protocol 3 has the genesis without a date that its release wrote. The simulator gave each old protocol one seed in eight, so each new protocol would have taken an eighth from the latest. They now share every fourth seed.
+Protocol 3 has the genesis without a date that its release wrote. The simulator gave each old protocol one seed in eight, so each new protocol would have taken an eighth from the latest. They now share a quarter, by a draw.
+Giving them every fourth seed was wrong: `races` picks its liar by the same remainder, so the latest protocol never met one of four.
 
 ## What failed because of the product
 
@@ -57,3 +58,9 @@ The first guess was protocol 4's pace, since six seeds were all slower under it.
 
 A planted bug must now be caught in a run of the latest protocol. The review expected one change in thirty to miss one, but it took that from [an entry](ci-in-twenty-minutes.md) that the scenarios `two-batches` and `lost-endorsement` had outdated.
 Before this change the 100 bugs were all caught by seed 212 of the 20,000 allowed, and those two by seed 10.
+None came after more than three failures of another kind, of the 100 allowed. The new rule found two that only old protocols caught:
+
+| Bug | Why | Repair |
+|---|---|---|
+| `late-rows-get-no-rival` | The remainder, above | The draw |
+| `round-closed-before-it-is-due` | From protocol 4 on, the check of a header's pace refuses the same headers | It is planted in both checks |

@@ -42,7 +42,7 @@ func TestMostSeedsHaveTheLatestProtocolAndEachOtherHasSome(t *testing.T) {
 	for seed := range uint64(count) {
 		runs[protocolOf(seed)]++
 	}
-	if runs[ledger.LatestProtocol] < count*3/4 || len(runs) != int(ledger.LatestProtocol-ledger.FirstProtocol)+1 {
+	if runs[ledger.LatestProtocol] < count*7/10 || len(runs) != int(ledger.LatestProtocol-ledger.FirstProtocol)+1 {
 		t.Errorf("the seeds by protocol: %v", runs)
 	}
 }

@@ -10,20 +10,25 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// protocolOf gives a listed scenario its protocol. Validators keep the older ones' rules until a switch, so those share every
-// fourth seed. The rest have the one that new networks use.
+// protocolOf gives a listed scenario its protocol. Validators keep the older ones' rules until a switch, so those share a quarter
+// of the seeds. It is a draw, since scenarios choose their liars by a seed's remainders.
 func protocolOf(seed uint64) ledger.Protocol {
-	if seed%4 != 0 {
+	random := rand.New(rand.NewPCG(seed, 0x70726f746f636f6c))
+	if seed == 1 || random.IntN(4) != 0 { // the first is the one that is played unless another is asked for
 		return ledger.LatestProtocol
 	}
-	return ledger.FirstProtocol + ledger.Protocol(seed/4%uint64(ledger.LatestProtocol-ledger.FirstProtocol))
+	return olderProtocol(random)
+}
+
+func olderProtocol(random *rand.Rand) ledger.Protocol {
+	return ledger.FirstProtocol + ledger.Protocol(random.IntN(int(ledger.LatestProtocol-ledger.FirstProtocol)))
 }
 
 // outdated has a network begin with one of the older protocols.
 func outdated(usual func(*rand.Rand) Shape) func(*rand.Rand) Shape {
 	return func(random *rand.Rand) Shape {
 		shape := usual(random)
-		shape.Protocol = ledger.FirstProtocol + ledger.Protocol(random.IntN(int(ledger.LatestProtocol-ledger.FirstProtocol)))
+		shape.Protocol = olderProtocol(random)
 		return shape
 	}
 }
