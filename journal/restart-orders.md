@@ -41,3 +41,5 @@ A survivor with one amendment too large for a handshake is found only by an anch
 
 **Tests.** `TestAPeerWithAnAbandonedLogStopsNobody` now gives the accepted log an order, and is off the list of expected failures.
 `TestASuspensionNeedNotWaitForASwitchFromAnOldProtocol` replaces TestASuspensionNeedNotWaitForASwitchFromProtocol4, which asked for a change to protocol 4's rules, and could never pass.
+A fleet that has restarted as a whole on a second log of protocol 6 now waits when it is shown the first log's seal, where it used to go on. So `settleOnSecondLog`, which only sets up two tests of gateways,
+restarts the validators in turn and not all at once. Those tests assert what they did.

@@ -90,7 +90,7 @@ func TestARunningConsoleSaysThatTheLogHasBeenReplaced(t *testing.T) {
 	e2e.Eventually(t, "the verdict", func() bool { return read() && strings.Contains(view.Verdict.Text, "contradicts") })
 }
 
-// settleOnSecondLog restarts the validators once they have sealed it. Until then, a gateway's seal would stop them.
+// settleOnSecondLog restarts the validators in turn once they have sealed it. Until each has had a nonce sealed, a gateway's seal would stop them.
 func settleOnSecondLog(t *testing.T, n *e2e.Network) {
 	validators, restored := n.Processes()[:len(n.Validators)], time.Now()
 	for _, v := range n.Validators {
@@ -99,8 +99,10 @@ func settleOnSecondLog(t *testing.T, n *e2e.Network) {
 			return node.Get(t.Context(), strings.TrimSuffix(v.StatusURL, "/status"), "/blocks?after=0", &blocks) == nil && len(blocks) > 1 && blocks[len(blocks)-2].Time.After(restored)
 		})
 	}
-	n.Kill(validators...)
-	n.Restart(validators...)
+	for _, v := range n.Validators {
+		n.Restart(validators[v.ID])
+		e2e.Eventually(t, "a validator to rejoin", func() bool { status := n.Status(v.ID); return status != nil && status.Voting })
+	}
 }
 
 // backUp copies every validator's disk, and returns a function that starts them all on those copies, with no means to tell.
