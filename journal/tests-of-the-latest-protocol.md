@@ -58,9 +58,11 @@ The first guess was protocol 4's pace, since six seeds were all slower under it.
 
 A planted bug must now be caught in a run of the latest protocol. The review expected one change in thirty to miss one, but it took that from [an entry](ci-in-twenty-minutes.md) that the scenarios `two-batches` and `lost-endorsement` had outdated.
 Before this change the 100 bugs were all caught by seed 212 of the 20,000 allowed, and those two by seed 10.
-None came after more than three failures of another kind, of the 100 allowed. The new rule found two that only old protocols caught:
+None came after more than 17 failures of another kind, of the 100 allowed. But the new rule found four that only old protocols caught:
 
 | Bug | Why | Repair |
 |---|---|---|
 | `late-rows-get-no-rival` | The remainder, above | The draw |
 | `round-closed-before-it-is-due` | From protocol 4 on, the check of a header's pace refuses the same headers | It is planted in both checks |
+| `past-credits-left-out` | Liars left the salts of the credits that they took out, which gave them away before the planted check. Under protocol 3 one sweep needed 5,016 seeds, so this was the luck that was left | They take the salts out too, here and in the unit tests, and some answers have no other lie. One seed in six now catches it |
+| `manifest-taken-on-trust` | Only protocol 3 gives a processor a whole manifest | It names that protocol, and `part-taken-on-trust` is its twin for the latest |

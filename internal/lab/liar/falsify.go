@@ -96,7 +96,7 @@ func falsify(m wire.Message) wire.Message {
 
 func falseUpdate(u proof.Update) *proof.Update {
 	if len(u.Slots) == 0 || rand.IntN(2) == 0 {
-		u.Slots, u.Credits = nil, nil
+		u.Slots, u.Credits, u.Salts = nil, nil, nil
 		return &u
 	}
 	u.Slots = slices.Clone(u.Slots)

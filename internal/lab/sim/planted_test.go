@@ -25,14 +25,16 @@ func TestPlantedBugs(t *testing.T) {
 			t.Parallel()
 			var scenario string
 			d.ScanArgs(t, "scenario", &scenario)
+			protocol := int(ledger.LatestProtocol) // no other run counts, unless the bug is in an old protocol's own code
+			d.MaybeScanArgs(t, "protocol", &protocol)
 			simulator := filepath.Join(t.TempDir(), "simulator")
 			build := exec.Command("go", "build", "-overlay", overlay(t, d.Input), "-o", simulator, "../../../cmd/tidewater-sim")
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("%v\n%s", err, out)
 			}
-			// The pattern must match the failure itself, and not the scenario's name before it. Only the latest protocol counts.
+			// The pattern must match the failure itself, and not the scenario's name before it.
 			const format = `^FAIL [^(]*\([^)]*protocol %d\b[^)]*\) at \S+: .*(%s)`
-			expected := regexp.MustCompile(fmt.Sprintf(format, ledger.LatestProtocol, strings.TrimSpace(d.Expected)))
+			expected := regexp.MustCompile(fmt.Sprintf(format, protocol, strings.TrimSpace(d.Expected)))
 			hunt(t, exec.Command(simulator, "--scenario", scenario, "--seeds", fmt.Sprint(*hunted), "--max-failures", "100"), expected)
 		})
 	}

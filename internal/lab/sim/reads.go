@@ -215,7 +215,7 @@ func (w *world) forgeUpdate(honest *proof.Update) *proof.Update {
 	u := *honest
 	switch {
 	case len(u.Credits) > 0 && (len(u.Slots) == 0 || w.chance(0.5)):
-		u.Credits = nil
+		u.Credits, u.Salts = nil, nil
 	case len(u.Slots) == 0:
 		return nil
 	case w.chance(0.5):
@@ -228,19 +228,22 @@ func (w *world) forgeUpdate(honest *proof.Update) *proof.Update {
 	return &u
 }
 
-// forgeUpdates spoils every update, or else hides all of the last one's news behind the tip before it.
+// forgeUpdates hides all of the last update's news behind the tip before it, or leaves out just the credits, or spoils every update.
 func (m *machine) forgeUpdates(honest *wire.Updates) wire.Message {
 	updates := slices.Clone(honest.Updates)
 	if last := len(updates) - 1; last > 0 && m.w.chance(0.3) {
 		u := *updates[last]
-		u.Tip, u.Slots, u.Credits = updates[last-1].Tip, nil, nil
+		u.Tip, u.Slots, u.Credits, u.Salts = updates[last-1].Tip, nil, nil, nil
 		u.Header.Tips, _ = u.TipPath.Root(canon.SumOf("tip", &u.Tip))
 		u.Seal.Statement = u.Header.Statement(proof.Commit, u.Seal.View)
 		updates[last] = &u
 		return &wire.Updates{Request: honest.Request, Updates: updates}
 	}
+	subtle := m.w.chance(0.5) // one coarser lie would give the whole answer away
 	for i := range updates {
-		if forged := m.w.forgeUpdate(updates[i]); forged != nil {
+		if u := *updates[i]; subtle {
+			u.Credits, u.Salts, updates[i] = nil, nil, &u
+		} else if forged := m.w.forgeUpdate(updates[i]); forged != nil {
 			updates[i] = forged
 		}
 	}

@@ -173,7 +173,7 @@ func TestAMirrorRefusesWhatWasNotSealed(t *testing.T) {
 		"a false seal": func(u []*proof.Update) []*proof.Update { u[5].Seal.Signature = u[4].Seal.Signature; return u },
 		"no credits": func(u []*proof.Update) []*proof.Update {
 			for i := range u {
-				u[i].Credits = nil
+				u[i].Credits, u[i].Salts = nil, nil
 			}
 			return u
 		},

@@ -101,7 +101,7 @@ func (w *world) forgeReads() (forged map[string]int) {
 			m.Data[15]++
 		case *wire.Updates:
 			for _, u := range m.Updates {
-				u.Credits = nil
+				u.Credits, u.Salts = nil, nil
 			}
 		case *wire.Page:
 			m.Profiles[100] = []byte("false")
@@ -156,7 +156,7 @@ func TestALoadedMirrorAsksNobody(t *testing.T) {
 	liar := u.sources.IDs()[0]
 	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
 		if update, ok := m.(*wire.Update); ok && from == liar {
-			update.Credits = nil
+			update.Credits, update.Salts = nil, nil
 		}
 		return m
 	}

@@ -49,7 +49,7 @@ func TestLiarsDenyNoPartyItsReceipt(t *testing.T) {
 	for _, position := range []uint64{own, w.othersPay() + 1} {
 		height := w.receipt(position).Proof.Header.Height
 		emptied := updates(0, height)
-		emptied[1].Slots, emptied[1].Credits = nil, nil
+		emptied[1].Slots, emptied[1].Credits, emptied[1].Salts = nil, nil, nil
 		for name, lie := range map[string][]*proof.Update{
 			"a bare refusal": nil, "no update": {}, "the true update": updates(0, height), "one with the entry left out": emptied,
 			"that alone": emptied[1:], "the block before": updates(0, height-1), "the block after": updates(0, height+1),
