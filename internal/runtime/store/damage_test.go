@@ -103,8 +103,18 @@ func (s *story) flipBits(t *testing.T, every int) {
 			}
 		}
 	}
-	if t.Logf("%d flips; %d cost the Floor", flips, lost); lost == 0 && every == 1 {
-		t.Fatal("no flip hit a vote")
+	t.Logf("%d flips; %d cost the Floor", flips, lost)
+
+	// A waypoint may stand for every vote, so this flip goes without it.
+	g, _ := parseSegment(fs.PathBase(newest))
+	damaged, bad := killed(fs), readFile(t, fs, newest)
+	must(t, damaged.RemoveAll(fs.PathJoin(dir, "checkpoints", waypointName)))
+	frames, err := walk(bytes.NewReader(bad), 0, int64(len(bad)), g.salt)
+	must(t, err)
+	votes := slices.DeleteFunc(frames, func(f frame) bool { return f.kind != kindAccepted })
+	bad[votes[len(votes)-1].offset+headerBytes] ^= 1
+	if writeFile(t, damaged, newest, bad); !s.survive(t, damaged, healthy.Store) {
+		t.Fatal("a flip in the last vote does not cost the Floor")
 	}
 }
 

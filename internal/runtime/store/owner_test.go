@@ -167,7 +167,7 @@ func TestABlockThatContradictsThoseAboveAHoleStopsTheStore(t *testing.T) {
 // A live backup is born just after its last vote, and long after its first.
 func TestASegmentIsDatedByItsFirstVotes(t *testing.T) {
 	fs, sealer := created(t), testnet.New(testnet.Shape{}).Sealer()
-	store, err := Open(dir, options(fs))
+	store, err := Open(dir, Options{FS: options(fs).FS}) // whose segment no block here can fill
 	must(t, err)
 	var times []time.Time
 	for range 10 {
