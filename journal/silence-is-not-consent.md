@@ -19,6 +19,17 @@ but validators resumed after 2 s whether or not any had spoken. A prototype with
 | One agreeing clock after a jump | At once; or after 15 s without a seal | After 15 s, or a liar would answer before half could contradict it. Half that agree are enough at once |
 | `dev` and `host` | Run a client for every processor; or waive the wait | Waive. Their processors come and go with each bench, and their keys are on the validators' machines. The black-box check turns the waiver off |
 
+**Measured,** once each. With four real validators and one gateway:
+
+| Case | Result |
+|---|---|
+| Every machine set back from height 11 to 4, and the gateway 10 s late | Nothing was sealed, before or after it came |
+| Clocks 120 s fast for 28 s, and then right | A transfer committed 0.3 s later |
+| A blackout of 17 s | A transfer committed 2.3 s after the start |
+
+In the fault table's loss of power, with 320 modelled validators, the first receipt came 2.5 s after the restart. A fleet of 960 was not tried.
+Of 3,200 fresh seeds, one failed: `crash` 7701259 missed the bound on censorship by 14 ms after a storm of pauses. No validator restarted in it, or doubted its clock.
+
 **The prototype's stall.** It stalled once in 72 runs, after clocks had been 120 s fast. Another 120 runs of it on real processes showed nothing, and the first one's logs are lost, so the following is the likely cause and not a proven one.
 The tests' clocks had no monotonic reading. Once they had, three of the first four seeds of `TestTheLogGoesOnAtOnceWhenClocksThatJumpedGoBack` failed, and the same stalls without a jump passed 100 of 100.
 The timetable's times had only a wall reading, and Go compares two times by the wall clock unless both are monotonic. So a moment that was noted while the clock was fast, such as the end of a pause, seemed to lie ahead
