@@ -207,7 +207,7 @@ func (b *Block) Closings() Closings {
 
 // Claims is Sealed.Claims, and also checks that each ordered slot has its committee's quorum, and that Order is the roster's.
 func (b *Block) Claims(roster *ledger.Roster) ([]keys.Claim, error) {
-	if err := b.checkOrder(roster); err != nil {
+	if err := b.CheckOrder(roster); err != nil {
 		return nil, err
 	}
 	for i := range b.Slots {
@@ -247,7 +247,7 @@ func noncesHash(nonces []ledger.Nonce) canon.Hash {
 // Summarize sets the header's commitments to the block's contents.
 func (b *Block) Summarize() { b.Header = NewProver(b).summary() }
 
-// Check reports whether the contents are exactly those that the header commits to. It checks no
+// Check reports whether the contents are exactly those that the header commits to, but for Order: see CheckOrder. It checks no
 // signature and executes nothing, so it is enough only for a header that is known to be sealed.
 func (b *Block) Check() error {
 	for i := range b.Slots {

@@ -36,8 +36,8 @@ func (b *Block) CodeOrder(c *canon.Codec) {
 	}
 }
 
-// checkOrder holds Order to the roster that has sealed the block. The header commits to that roster, and so to Order.
-func (b *Block) checkOrder(sealer *ledger.Roster) error {
+// CheckOrder holds Order to the roster that has sealed the block. The header commits to that roster, and so to Order.
+func (b *Block) CheckOrder(sealer *ledger.Roster) error {
 	var want []*ledger.Amendment
 	if b.Header.Begins(sealer) {
 		want = OrderOf(sealer)

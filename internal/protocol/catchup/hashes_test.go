@@ -173,6 +173,40 @@ func TestALiarFillsNoHoleFromALogThatWasGivenUp(t *testing.T) {
 	w.settlesOn(lost)
 }
 
+// No hash covers a block's Order. Peers take it out of the block that has one, or put it into another.
+func TestABlockWithAFalseOrderFillsNoHole(t *testing.T) {
+	before := testnet.New(testnet.Shape{Protocol: ledger.LatestProtocol, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch}).Sealer()
+	for before.Begin(); before.State.Height() < 20; {
+		before.Seal()
+	}
+	sealer, _ := before.Restarted(20)
+	for sealer.State.Height() < 80 {
+		sealer.Seal()
+	}
+	for height, order := range map[uint64][]*ledger.Amendment{21: nil, 30: sealer.Blocks[20].Order} {
+		w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+		w.now = time.Unix(0, sealer.State.Time())
+		w.restore(w.top(), time.Minute)
+		w.conduct = func(_ ledger.ValidatorID, _, answer wire.Message) (wire.Message, time.Duration) {
+			if m, ok := answer.(*wire.Blocks); ok {
+				for i, b := range m.Blocks {
+					if b.Header.Height == height {
+						m.Blocks[i] = new(*b)
+						m.Blocks[i].Order = order
+					}
+				}
+			}
+			return answer, prompt
+		}
+		w.pass(5 * time.Minute)
+		w.conduct = honest
+		w.complete(30 * time.Minute)
+		if b, err := w.disk.Block(height); err != nil || len(b.Order) == len(order) {
+			t.Errorf("it has kept the false block %d, or none: %v", height, err)
+		}
+	}
+}
+
 func TestBlocksBelowALostOneComeFromTheirOnlyHolder(t *testing.T) {
 	w, sealer, _ := twoLogs(t, ledger.LatestProtocol)
 	lost := catchup.Span{First: 37, Last: 37}

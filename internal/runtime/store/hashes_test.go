@@ -161,6 +161,23 @@ func TestAnImportTakesOnlyTheHeadsAncestors(t *testing.T) {
 	})
 }
 
+// No hash covers a block's Order.
+func TestAnImportTakesNoFalseOrder(t *testing.T) {
+	before, _ := twins(ledger.LatestProtocol)
+	own, _ := before.Restarted(50)
+	for own.State.Height() < 100 {
+		own.Seal()
+	}
+	for height, order := range map[uint64][]*ledger.Amendment{51: nil, 70: own.Blocks[50].Order} {
+		blocks := slices.Clone(own.Blocks)
+		blocks[height-1] = new(*blocks[height-1])
+		blocks[height-1].Order = order
+		store := holding(t, vfs.NewMem(), dir, own, own.Blocks[99:])
+		store.mustImport(t, own, Import{Donors: []Donor{donating("doctored", blocks)}}, catchup.Span{First: height, Last: height})
+		store.mustImport(t, own, Import{Donors: []Donor{donating("true", own.Blocks)}})
+	}
+}
+
 // Nobody has blocks 41 to 80. A raw export ends below them, and a folder has the hashes.
 func TestAnImportPassesLostBlocksByAFoldersHashes(t *testing.T) {
 	own, _ := twins(ledger.LatestProtocol)

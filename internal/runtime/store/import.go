@@ -202,8 +202,9 @@ func (im *importer) admit(height uint64, b *proof.Block, above *proof.Header) er
 	if b.Header.Hash() != want {
 		return errOtherLog
 	}
-	if err := b.Check(); err != nil || b.Votes().Hash() == votes {
+	sealer := chain.RosterOf(im.from.Roster, &b.Header)
+	if err := cmp.Or(b.Check(), b.CheckOrder(sealer)); err != nil || b.Votes().Hash() == votes {
 		return err
 	}
-	return b.Verify(im.from.Scheme, chain.RosterOf(im.from.Roster, &b.Header))
+	return b.Verify(im.from.Scheme, sealer)
 }
