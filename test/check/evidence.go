@@ -16,6 +16,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -178,7 +179,7 @@ func (e *evidence) readEntries(entriesPath, historyPath string) error {
 	err := readCSV(entriesPath, 16, func(row []string) error {
 		t := transfer{cmp.Or(row[4], "0"), row[5], row[6], row[7], terms{
 			Kind: row[3], Hold: number(row[9]), HoldUntil: row[10], Deadline: row[11],
-			Linked: row[12] != "", Returns: number(row[13]), Reference: row[14],
+			Linked: row[12] != "", Returns: number(row[13]), Reference: formulaGuard.ReplaceAllString(row[14], "$1"),
 		}}
 		// Keep only what was sent. The replay works out the rest, such as the hold that an answer ended.
 		switch t.Kind {
@@ -360,3 +361,6 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 	})
 	return errors.Join(append(errs, ctx.Err())...)
 }
+
+// formulaGuard matches the apostrophe that an audit puts before a cell that a spreadsheet would run (docs/auditors.md).
+var formulaGuard = regexp.MustCompile(`^'(['" ]*[-=+@－＝＋＠])`)
