@@ -66,3 +66,5 @@ None came after more than 17 failures of another kind, of the 100 allowed. But t
 | `round-closed-before-it-is-due` | From protocol 4 on, the check of a header's pace refuses the same headers | It is planted in both checks |
 | `past-credits-left-out` | Liars left the salts of the credits that they took out, which gave them away before the planted check. Under protocol 3 one sweep needed 5,016 seeds, so this was the luck that was left | They take the salts out too, here and in the unit tests, and some answers have no other lie. One seed in six now catches it |
 | `manifest-taken-on-trust` | Only protocol 3 gives a processor a whole manifest | It names that protocol, and `part-taken-on-trust` is its twin for the latest |
+
+Now all 101 are caught by seed 355, and after at most 11 failures of another kind. If the slowest is caught by one seed in a thousand, 20,000 miss it once in 500 million changes. That is an estimate from first catches, and no rate was measured.
