@@ -79,7 +79,7 @@ func (c *nodeStartCommand) order(setup *config.Setup) (*node.Order, error) {
 	}
 	trust, err := anchors.Read(proof.TrustGenesis(setup.Founding), c.Restart)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; --restart takes the file that `tidewater amend order` writes, and no proposal or approval", err)
 	} else if trust.Roster.Order().Height == 0 {
 		return nil, fmt.Errorf("%s is no restart order; `tidewater amend order` writes one", c.Restart)
 	}

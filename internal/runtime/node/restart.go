@@ -74,10 +74,18 @@ func (n *node) takeOrders(trust proof.Trust, state *chain.State) error {
 	if ordered != nil && ordered.Hash == given.Trust.Roster.Hash && ordered.Hash == trust.Roster.Incarnation() {
 		return n.begin(given)
 	}
-	if state.Roster().DescendsFrom(given.Trust.Roster) {
-		return given.Begun.Set()
-	}
 	return nil
+}
+
+// markOrder comes before a start's first vote. A validator that has rejoined under an order must not begin that on its next disk.
+func (n *node) markOrder() {
+	roster := n.feed.latest().trust.Roster
+	if roster.Incarnation() == roster.Network {
+		return
+	}
+	if err := n.setup.OrderMark(n.setup.RosterFile, roster.Incarnation()).Set(); err != nil {
+		n.log.Warn("nothing would stop --restart after a lost disk", "error", err)
+	}
 }
 
 // begin lets the validator vote under an order, if it cannot have done so on another disk.

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
+)
+
+// The first start has the order only in its anchor, as a survivor has. Each start is on another disk, which ends at the order's header.
+func TestAValidatorThatHasVotedUnderAnOrderDoesNotBeginItOnAnotherDisk(t *testing.T) {
+	for _, voted := range []bool{false, true} {
+		f := startEdited(t, Options{}, 0, nil, testnet.Shape{BLS: true})
+		setup, addresses, folder := *f.setup, freeAddresses(t), t.TempDir()
+		setup.Listen, setup.HTTP = addresses[0], addresses[1]
+		setup.Key, setup.RosterFile = filepath.Join(folder, "key"), filepath.Join(folder, "key.roster")
+		last := f.sealer.Begin().Block
+		order := f.Order(f.Roster, &last.Header)
+		order.AsOf = f.Trust().AsOf
+		must(t, anchors.Write(setup.RosterFile, order))
+		run := func(given *Order, cast ...wire.Envelope) (intact bool) {
+			setup.DataDir = t.TempDir()
+			disk, err := store.Open(setup.DataDir, store.Options{})
+			must(t, err)
+			must(t, disk.Append(&wal.Sealed{Block: last}))
+			must(t, disk.Close())
+			core := &puppet{effects: make(chan catchup.Effects), received: make(chan delivery, 1)}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			running := &fixture{t: t, puppet: core, stopped: make(chan error, 1)}
+			go func() {
+				running.stopped <- Run(ctx, &setup, Options{Order: given, Wrap: func(Core, validator.Config) Core { return core }})
+			}()
+			running.do(validator.Effects{Cast: cast})
+			for range cast {
+				await(t, core.received)
+			}
+			stop()
+			must(t, await(t, running.stopped))
+			disk, err = store.Open(setup.DataDir, store.Options{})
+			must(t, err)
+			defer disk.Close()
+			return disk.Live().Floor != nil
+		}
+		if voted {
+			run(nil, note(0, 0))
+		} else {
+			run(nil)
+		}
+		if began := run(&Order{Trust: order, Begun: setup.OrderMark(setup.Key, order.Roster.Hash)}); began == voted {
+			t.Errorf("that it had voted is %t, and that it begins the order is %t", voted, began)
+		}
+	}
+}
