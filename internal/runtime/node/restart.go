@@ -36,6 +36,10 @@ func (n *node) withOrder(trust proof.Trust, state *chain.State) (proof.Trust, er
 	}
 	const remedy = "propose another order with this validator's --status, so that nothing is lost that it holds"
 	joined, err := trust.Join(given.Trust)
+	if err != nil && trust.Roster.Order().Height > 0 && !state.Roster().DescendsFrom(trust.Roster) {
+		return trust, fmt.Errorf("this validator has restart order %v, which order %v does not follow; all need the very same file, "+
+			`so see "Restarting the log" in the operators' guide`, trust.Roster.Hash, given.Trust.Roster.Hash)
+	}
 	if err != nil || !joined.Roster.DescendsFrom(state.Books().Pending) && !state.Books().Pending.DescendsFrom(given.Trust.Roster) {
 		return trust, fmt.Errorf("this validator knows amendments that the restart order does not follow; %s", remedy)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -57,5 +58,16 @@ func TestAValidatorThatHasVotedUnderAnOrderDoesNotBeginItOnAnotherDisk(t *testin
 		if began := run(&Order{Trust: order, Begun: setup.OrderMark(setup.Key, order.Roster.Hash)}); began == voted {
 			t.Errorf("that it had voted is %t, and that it begins the order is %t", voted, began)
 		}
+	}
+}
+
+func TestAValidatorNamesTheOtherOrderThatItHas(t *testing.T) {
+	n := testnet.New(testnet.Shape{})
+	s := n.Sealer()
+	first := n.Order(n.Roster, &s.Begin().Block.Header)
+	second := n.Order(n.Roster, &s.Seal().Header)
+	_, err := (&node{options: Options{Order: &Order{Trust: second}}}).withOrder(first, s.State)
+	if err == nil || !strings.Contains(err.Error(), first.Roster.Hash.String()) {
+		t.Errorf("it says: %v", err)
 	}
 }
