@@ -35,14 +35,17 @@ func TestTheVectorsOfARestartAreWhatTheCodeWrites(t *testing.T) {
 	must(audit.Run(t.Context(), audit.Options{Genesis: n.Genesis, Trust: n.Trust(), Sources: []audit.Source{sealed{s}}, Files: files}))
 	writeVectors(t, dir, map[string]any{
 		"genesis.json": n.Genesis, "order.json": order.Anchor(), "receipt-kept.json": kept, "receipt-lost.json": lost, "receipt-after.json": after,
-		"receipt-reissued.json": must(kept.Reissue(s.State.Head(), s.State.Roster(), s.Block)),
+		"receipt-lost-seal.json": must(kept.Reissue(first.State.Head(), first.State.Roster(), first.Block)),
+		"receipt-reissued.json":  must(kept.Reissue(s.State.Head(), s.State.Roster(), s.Block)),
 	})
 }
 
 func TestAfterARestartOrderOnlyItsOwnSealsProveAReceipt(t *testing.T) {
 	founding := ledger.NewRoster(must(ledger.ParseGenesis(vector("restart/genesis.json"))))
 	trust := must(proof.TrustGenesis(founding).WithJSON(keys.BLS, vector("restart/order.json"), testnet.Start))
-	for name, want := range map[string]error{"kept": proof.ErrUnconfirmed, "lost": proof.ErrInvalid, "after": nil, "reissued": nil} {
+	for name, want := range map[string]error{
+		"kept": proof.ErrUnconfirmed, "lost-seal": proof.ErrUnconfirmed, "lost": proof.ErrInvalid, "after": nil, "reissued": nil,
+	} {
 		var r proof.Receipt
 		if err := json.Unmarshal(vector("restart/receipt-"+name+".json"), &r); err != nil {
 			t.Fatal(err)

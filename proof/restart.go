@@ -19,6 +19,15 @@ func (h *Header) GivenUp(latest *ledger.Roster) (order ledger.Restart, found boo
 	return order, false
 }
 
+// Basis returns the seal by which a receipt is judged, and its roster, given the receipt's Sealer. That is its latest seal, unless an order
+// has given that up. The receipt's own block may have been kept even so.
+func (t Trust) Basis(r *Receipt, sealer *ledger.Roster) (*Sealed, *ledger.Roster) {
+	if _, found := r.Proof.Latest().Header.GivenUp(t.Roster); found {
+		return &r.Proof.Sealed, sealer.Former(r.Proof.Header.Roster)
+	}
+	return r.Proof.Latest(), sealer
+}
+
 // OrderOf returns what a restart order's first block has in its Order.
 func OrderOf(ordered *ledger.Roster) []*ledger.Amendment {
 	return ordered.Amendments[ordered.Order().InForce:]

@@ -178,7 +178,8 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 		sealer, err = receipt.Sealer(keys.BLS, trust.Roster)
 	}
 	if err == nil {
-		err = trust.Admits(&receipt.Proof.Latest().Header, sealer) // whoever gave it to the asker may have forged it
+		seal, by := trust.Basis(&receipt, sealer)
+		err = trust.Admits(&seal.Header, by) // whoever gave it to the asker may have forged it
 	}
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)

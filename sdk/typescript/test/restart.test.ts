@@ -17,6 +17,7 @@ for (const source of ["order", "receipt-after"]) {
     const verifier = fresh().trust(vector(source));
     assert.throws(() => verifier.verify(vector("receipt-lost")), /given up/);
     assert.throws(() => verifier.verify(vector("receipt-kept")), { check: "retired" });
+    assert.throws(() => verifier.verify(vector("receipt-lost-seal")), { check: "retired" });
     assert.deepEqual(verifier.verify(vector("receipt-reissued")), fresh().verify(vector("receipt-kept")));
   });
 }

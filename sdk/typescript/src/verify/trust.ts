@@ -100,17 +100,25 @@ export class Trust {
     demand(history[last]?.hash === this.history[last]?.hash, "roster", "its amendments are not those of the log");
   }
 
-  /** Refuses a header that cannot be of the trusted log. */
-  admit(history: Roster[], header: Header): void {
+  /** Tells whether a restart order has given up a header. */
+  givesUp(history: Roster[], header: Header): boolean {
     this.demandSameLog(history);
     for (let count = this.history.length; count > history.length; count--) {
       const order = this.history[count - 1]?.order;
       if (order) {
         const kept = header.height < order.height || markOf(header).header === order.header;
-        demand(kept && history.length <= order.in_force, "roster", `operators have given up header ${header.height}`);
+        if (!kept || history.length > order.in_force) {
+          return true;
+        }
         count = Math.min(count, order.in_force + 1); // the orders between those two are void
       }
     }
+    return false;
+  }
+
+  /** Refuses a header that cannot be of the trusted log. */
+  admit(history: Roster[], header: Header): void {
+    demand(!this.givesUp(history, header), "roster", `operators have given up header ${header.height}`);
     const since = this.since;
     if (since) {
       const same = header.height !== since.height || markOf(header).header === since.header;
