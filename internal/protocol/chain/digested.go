@@ -27,7 +27,9 @@ func Digest(b *proof.Block, before []ledger.Tip) *Digested {
 // gives that header, the digests are its own.
 func (s *State) ReplayDigested(d *Digested) (Committed, error) {
 	s.undo()
-	s.accounts.UseDigests(d.digests)
+	if len(d.block.Order) == 0 { // an order changes the books that were digested
+		s.accounts.UseDigests(d.digests)
+	}
 	defer s.accounts.UseDigests(nil)
 	done, err := s.replayChecked(d.block)
 	if err != nil {

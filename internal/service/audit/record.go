@@ -176,6 +176,9 @@ func (a *auditor) sanctions() (suspended []ledger.ProcessorID, embargoed int) {
 		}
 	}
 	if a.beyond != nil {
+		if len(a.beyond.Order) > 0 && a.report.Position > a.beyond.Before() { // it is in force before the block's first entry
+			amendments = len(books.Roster.Amendments) + len(a.beyond.Order)
+		}
 		a.beyond.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			switch {
 			case l.Position > a.report.Position || l.Outcome != ledger.Posted:
