@@ -4,16 +4,19 @@ package gateway_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -127,6 +130,23 @@ func TestARevocationHoldsFromItsPositionAtEveryGateway(t *testing.T) {
 	}
 	for _, body := range []string{"{}", `{"token_id": "9f86"}`, `{"token_id": "000000000000"}`, `{"token_id": "9f86d081884c", "name": "x"}`} {
 		refused(t, callerOf(first), "POST", api.RevocationsPath, strings.NewReader(body), api.InvalidParameter, "token_id")
+	}
+}
+
+func TestATokenCannotTakeTheKeysOfItsRevocation(t *testing.T) {
+	t.Parallel()
+	s := steal(t)
+	first := &s.Gateways[0]
+	e2e.Eventually(t, "the token", func() bool { return s.spend(first, "2m") == nil })
+	hash := sha256.Sum256([]byte(s.token))
+	for id, kept := range map[ledger.User]bool{ledger.User(hash[:]): true, {1, 2, 3}: false} {
+		payment := transfer(0, "0:66", "1:1", 1)
+		payment.Key = ledger.Revocation(time.Now(), id).Key
+		thief := &api.Caller{URL: first.URL, Token: s.token}
+		err := thief.Post(t.Context(), "/v1/transfers", api.Transfers{Transfers: []api.Transfer{payment}}, new(api.Results))
+		if problem, refused := errors.AsType[*api.Problem](err); kept && (!refused || problem.Code != api.InvalidParameter) || !kept && err != nil {
+			t.Errorf("the key %s gives %v", payment.Key, err)
+		}
 	}
 }
 

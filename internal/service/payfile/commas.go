@@ -16,7 +16,7 @@ var amountColumn = slices.Index(columns, "amount")
 
 var (
 	number = regexp.MustCompile(`^\p{Sc}?\pZ*(\d+|\d{1,3}([.'\pZ]\d{3})+),` +
-		`(\d{1,3}(\.\d*)?[^\d\pZ]*(\pZ|$)|\d{3}\.\d\d[^\d.]|\p{Pd}+(\pZ|$))`)
+		`(\d{1,3}(\.\d*)?[^\d\pZ]*([\pZ\t;]|$)|\d{3}\.\d\d[^\d.]|[\p{Pd}=]+([\pZ\t;]|$))`)
 	noMoney = regexp.MustCompile(`^\d+,\d+(%|(st|nd|rd|th)\b)`)
 )
 
@@ -77,5 +77,5 @@ func isPayment(row []string) bool {
 
 func errAmbiguous(joined string) error {
 	return fmt.Errorf("%.40q may be one number or two cells; if it is one, write only its digits; "+
-		"if two, put the amount in quotes, or save the file with semicolons", joined)
+		"if two, put the amount in quotes (or every cell, if it has them), or save the file with semicolons or tabs", joined)
 }

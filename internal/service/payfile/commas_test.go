@@ -120,8 +120,10 @@ func TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons(t *testing.T) {
 }
 
 func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
-	if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2,12,50 net pay\n"); err == nil {
-		t.Errorf("it pays %v", got)
+	for _, rest := range []string{"12,50 net pay", "12,50;INV-1001", "12,50\tINV-1001", "12,-;INV-1001", "12,="} {
+		if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2," + rest + "\n"); err == nil {
+			t.Errorf("%q pays %v", rest, got)
+		}
 	}
 }
 

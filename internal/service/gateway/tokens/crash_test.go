@@ -41,7 +41,7 @@ func TestATornWriteHarmsNoOtherToken(t *testing.T) {
 }
 
 func TestARepeatedRevocationReachesTheDisk(t *testing.T) {
-	for failing := range 3 {
+	for failing := range 4 {
 		t.Run("", func(t *testing.T) {
 			path, onDisk, writes := fileWithTokens(t), "stolen", 0
 			interpose(t, func(_, after string) error {

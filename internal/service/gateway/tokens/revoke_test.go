@@ -74,3 +74,17 @@ func TestARevokedLineIsLoggedAndALineThatIsCommentedOutIsNot(t *testing.T) {
 		t.Errorf("%v are left to log, of %v", set.Revoked.Unlogged(), both)
 	}
 }
+
+func TestARepeatedRevocationSparesALineThatIsCommentedOut(t *testing.T) {
+	path := fileWithTokens(t)
+	_, other, err := New("tolen", Pay)
+	must(t, err)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, append([]byte("#"+other.Line()), text...), 0o600))
+	for range 2 {
+		if ids, err := Revoke(path, "stolen"); err != nil || len(ids) != 1 || ids[0] == other.ID() {
+			t.Errorf("it revokes %v: %v", ids, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mounted"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // settling is how long an editor is given to finish saving, once a change has been seen.
@@ -30,6 +31,7 @@ type Set struct {
 type reading struct {
 	text   string
 	grants map[[sha256.Size]byte]*Grant
+	ids    map[ledger.User]bool
 	err    error
 }
 
@@ -94,9 +96,9 @@ func (s *Set) read() *reading {
 	if err != nil {
 		return &reading{err: fmt.Errorf("%s: %w", s.file.Path, err)}
 	}
-	r := &reading{text: text, grants: make(map[[sha256.Size]byte]*Grant, len(grants))}
+	r := &reading{text: text, grants: make(map[[sha256.Size]byte]*Grant, len(grants)), ids: map[ledger.User]bool{}}
 	for i := range grants {
-		r.grants[grants[i].Hash] = &grants[i]
+		r.grants[grants[i].Hash], r.ids[grants[i].ID()] = &grants[i], true
 	}
 	return r
 }
@@ -115,6 +117,11 @@ func (s *Set) Find(header string) (*Grant, error) {
 // ByHash returns the grant of the token with a hash, or nil.
 func (s *Set) ByHash(hash [sha256.Size]byte) *Grant {
 	return s.unlessRevoked(s.last.Load().grants[hash])
+}
+
+// Knows reports whether an ID is that of a token in the file, or of a revoked one.
+func (s *Set) Knows(id ledger.User) bool {
+	return s.last.Load().ids[id] || s.Revoked != nil && s.Revoked.Has(id)
 }
 
 func (s *Set) unlessRevoked(g *Grant) *Grant {
