@@ -579,3 +579,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [683: a late survivor's checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md)
 - [633: another process took the port of a validator that a test had stopped](bug-633-a-stopped-validators-port-was-taken.md)
 - [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.
+- [A test of ISO 20022's identifiers](a-test-of-iso-identifiers.md): five faults mended, and four limits left.

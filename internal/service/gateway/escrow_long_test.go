@@ -119,3 +119,20 @@ func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 		want(t, "whether the log shows a tagger", shown, false)
 	}
 }
+
+// The first message comes after the amendment, so the old key's tagger is deposited under the new key, which no release covers.
+func TestATaggerThatIsDepositedAfterItsKeyIsReplacedStopsNoGateway(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	g := &b.Gateways[0]
+	key := b.replaceKey(t, 0)
+	b.Kill(&g.Process)
+	first := callerOf(b.another(t, g, "--key-file", key, "--former-key-file", b.Dir.ProcessorKey(0)))
+	awaitPath(t, first, "/readyz")
+	file := sample(t, "pain.001")
+	want(t, "the first message", b.send(t, first, file).statuses(), "ACSC ACSC")
+
+	second := callerOf(b.another(t, g, "--key-file", key, "--standby"))
+	awaitPath(t, second, "/readyz")
+	want(t, "its copy at a gateway with only the new key", b.send(t, second, file).statuses(), "ACSC ACSC")
+}

@@ -81,6 +81,7 @@ func testDelayedCopies(t *testing.T, n simulated) {
 	}
 	for names, status := range map[string]string{
 		tag("OrgnlTxId", "T-1"): "RJCT AM03", tag("OrgnlUETR", document(payment).all("UETR")) + tag("OrgnlEndToEndId", "E-1"): "RJCT AM03",
+		tag("OrgnlTxId", "T-1") + tag("AccptncDtTm", "2099-03-02T09:00:00Z"): "RJCT AM03", // by a clock that is ahead
 	} {
 		want(t, "an inquiry", b.send(t, payers[1], pacs028(t, names)).statuses(), status)
 	}
@@ -117,6 +118,10 @@ func TestWhatIsTurnedAwayOrComesEarlySpendsNoIdentifier(t *testing.T) {
 		faulty := strings.Replace(sound, "TND", "USD", 1)
 		want(t, "under a faulty header", post("", strings.Replace(pacs008(faulty), "</GrpHdr>", "<Novel/></GrpHdr>", 1)), http.StatusBadRequest)
 		want(t, "only asked about", post("?only_logged=true", pacs008(faulty)), http.StatusOK)
+		logged := credit(4, tag("UETR", uuid.NewString()), "1", "")
+		b.begin(t, b.payer, pacs008(logged))
+		want(t, "only asked about, under a faulty header and beside a logged one",
+			post("?only_logged=true", strings.Replace(pacs008(logged, sound), "</GrpHdr>", "<Novel/></GrpHdr>", 1)), http.StatusOK)
 
 		n.stopValidators()
 		var filling []api.Transfer
@@ -146,5 +151,20 @@ func TestWhatIsTurnedAwayOrComesEarlySpendsNoIdentifier(t *testing.T) {
 		want(t, "what those have logged", logEnd(t, b.payee)-before-1, 0)
 		want(t, "the sound answer", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 		want(t, "the return", b.send(t, b.payee, back).statuses(), "ACSC")
+	})
+}
+
+func TestAReturnIsPendingWhileItsIdentifierIs(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		payer, payee := n.plain(t, 0), n.plain(t, 1)
+		position := pay(t, payer, transfer(1, "0:4", "1:4", 1000))[0].Position
+		awaitPath(t, payee, fmt.Sprint("/v1/accounts/1:4?min_position=", position))
+		time.Sleep(time.Second)
+		n.stopValidators()
+		for _, amount := range []string{"1", "2"} { // the second is too much
+			back := pacs004("R-1", tag("OrgnlClrSysRef", position), amount)
+			response, report := send(t, payee, "POST", messages+"?wait=0s", strings.NewReader(back))
+			want(t, "a return of "+amount, fmt.Sprint(response.StatusCode, " ", document(report).statuses()), "200 PDNG")
+		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Recover gives the client each lost tagger that the authority has released. It returns an error while a deposited one is still
+// Recover gives the client each lost tagger that the authority has released, or that its own keys open. It returns an error while a deposited one is still
 // missing, or that is not known: an identifier that seems free may then have been used.
 func (s *Service) Recover(ctx context.Context) error {
 	_, lost, err := s.Taggers()
@@ -29,6 +29,7 @@ func (s *Service) Recover(ctx context.Context) error {
 		if err != nil {
 			return s.unlessForgotten(err)
 		}
+		wrappers = append(wrappers, s.ownWrappers(authority)...)
 		for public, wrapped := range deposits {
 			missing[public] = true
 			for _, w := range wrappers {
@@ -75,6 +76,18 @@ func (s *Service) depositsOf(ctx context.Context, taggers []keys.MemoPublic, aut
 		deposits[taggers[i]], _ = base64.StdEncoding.DecodeString(logged.Reference) // if it is no deposit, the tagger stays missing
 	}
 	return deposits, nil
+}
+
+// ownWrappers returns those that the gateway's own memo keys share with one of the authority's. No release has them, and
+// they open what another gateway has deposited since the amendment, from its folder or a former key's file.
+func (s *Service) ownWrappers(authority keys.MemoPublic) (wrappers []keys.Wrapper) {
+	own, _ := s.Client.OwnMemoKeys() // Recover gets any error from Taggers
+	for _, key := range own {
+		if wrapper, err := key.Wrapper(authority, wrapperContext(s.Network, s.Processor)); err == nil { // an unsound key has wrapped nothing
+			wrappers = append(wrappers, wrapper)
+		}
+	}
+	return wrappers
 }
 
 // releasedBy returns the wrappers that one of the authority's memo keys has released since the processor's key was last replaced.

@@ -152,7 +152,7 @@ func (p *Payment) RestoreTxID(o *Original) {
 func (o *Original) Agrees(p *Payment) bool {
 	last := logTime(max(p.Time, p.HoldUntil)).Add(widestZone + nearMidnight)
 	return (o.settledOn == nil || *o.settledOn == p.From || *o.settledOn == p.To) && allAre(o.sums, p.Amount) &&
-		(!o.isReturn || p.Returns != 0) && o.agreesOnAcceptance(p) &&
+		(!o.isReturn || p.Returns != 0) && (p.Deadline == Void && p.Memo == "" || o.agreesOnAcceptance(p)) && // a rejection states no time
 		(p.Deadline == Void || !slices.ContainsFunc(o.dates, func(date stamp) bool { return date.After(last) }))
 }
 

@@ -96,7 +96,7 @@ func (s *Service) retake(ctx context.Context, q *queued) (again bool) {
 		for n, i := range q.waiting {
 			waiting[n] = message.Transactions[i]
 		}
-		x := s.exchangeOf(ctx, &iso20022.Message{Family: message.Family, Transactions: waiting})
+		x := s.exchangeOf(ctx, &iso20022.Message{Family: message.Family, Transactions: waiting}, false)
 		x.queued = true
 		if err = cmp.Or(x.take(ctx, message.Family), ctx.Err()); err == nil {
 			return len(x.postponed) > 0

@@ -149,7 +149,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	}
 	message, err := s.parse(ctx, who, data, now)
 	if err != nil {
-		if statuses := s.recallRefused(in.Request, message); statuses != nil {
+		if statuses := s.recallRefused(in.Request, message, in.OnlyLogged); statuses != nil {
 			return s.report(in.Request, message, statuses, s.CheckCurrent), nil
 		} else if message != nil && s.IsLearning() {
 			return nil, call.Learning()
@@ -160,10 +160,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
-	x := s.exchangeOf(ctx, message)
-	for i := range x.facts {
-		x.facts[i].onlyAsked = in.OnlyLogged && message.Family.Pays()
-	}
+	x := s.exchangeOf(ctx, message, in.OnlyLogged)
 	inTime := func() *api.Problem { return s.CheckInTime(x.due.Load()) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
@@ -196,14 +193,14 @@ func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []
 
 // recallRefused returns the statuses of a refused message if the log has any of its transactions. It submits only the rejections of the others, and waits
 // only for a moment, since a refusal says nothing of them.
-func (s *Service) recallRefused(r *http.Request, m *iso20022.Message) []iso20022.Status {
+func (s *Service) recallRefused(r *http.Request, m *iso20022.Message, onlyLogged bool) []iso20022.Status {
 	if m == nil || asks(m) && admission.Authorize(r, tokens.Read) != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), s.MaxLag()/5)
 	defer cancel()
 	ctx = call.Begin(ctx) // so it gets no overtime
-	x := s.exchangeOf(ctx, m)
+	x := s.exchangeOf(ctx, m, onlyLogged)
 	x.refused = true
 	if x.take(ctx, m.Family) != nil || x.refused {
 		return nil

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -114,6 +115,7 @@ func decideTaken(t *iso20022.Transaction, f *facts) verdict {
 	rejection := rejectionIn(&h.Entry)
 	switch {
 	case rejection != nil && !f.tookEffect:
+		rejection.Code = cmp.Or(f.rejectedBefore, rejection.Code) // which its sender may have been told already
 		return verdict{status: spent(t, rejection)}
 	// e0575b3 paid a transaction with space around an account. That is a fault now, so its sender will trim all of it.
 	case rejection == nil && t.PaddedAccount && f.trimmedIsFree:

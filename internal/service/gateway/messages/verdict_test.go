@@ -219,6 +219,7 @@ func faultOf(l *modelLog, requests []request) string {
 func TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait(t *testing.T) {
 	all, waits := readings(t), new(iso20022.NothingToReturn())
 	sound, faulty := all[0].t, all[1].t
+	inDollars := &holder{Logged: ledger.Logged{Entry: rejectionOf(0, "AM03")}}
 	for name, c := range map[string]struct {
 		t    *iso20022.Transaction
 		f    facts
@@ -228,6 +229,7 @@ func TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait(t *testing.T) {
 		"a faulty one is asked about":  {faulty, facts{onlyAsked: true}, "PDNG  false"},
 		"a fenced one is asked about":  {sound, facts{onlyAsked: true, fenced: true}, "PDNG  false"},
 		"an old rejection is":          {sound, facts{onlyAsked: true, rejectedBefore: "AC01"}, "RJCT AC01 false"},
+		"another was rejected since":   {sound, facts{rejectedBefore: "AC01", taken: client.Result{Position: 7}, holder: inDollars}, "RJCT AC01 true"},
 		"its payment is not there yet": {sound, facts{waits: waits}, "PDNG AG09 false"},
 		"its key's entry is not read":  {faulty, facts{taken: client.Result{Position: 7}}, "PDNG  false"},
 		"a lost key may have paid it":  {faulty, facts{lookAlike: 7}, "PDNG NARR false"},
