@@ -79,6 +79,7 @@ func anUpdateCannotOmitOrAdd(t *testing.T, protocol ledger.Protocol) {
 		"a false path":        func(_ *proof.Update, s *proof.SlotUpdate) { s.Bundles[0].Path = s.Bundles[1].Path },
 		"another committee":   func(_ *proof.Update, s *proof.SlotUpdate) { slices.Reverse(s.Members) },
 		"no credits":          func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits, u.Salts = nil, nil },
+		"only their salts":    func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = nil },
 		"a credit more":       func(u *proof.Update, _ *proof.SlotUpdate) { u.Credits = slices.Concat(u.Credits, other.Credits) },
 		"the old tip":         func(u *proof.Update, _ *proof.SlotUpdate) { u.Tip, u.Slots, u.Credits, u.Salts = at.Tip, nil, nil, nil },
 		"another's update":    func(u *proof.Update, _ *proof.SlotUpdate) { *u = *other },

@@ -31,11 +31,11 @@ type load struct {
 	due     [][]time.Duration // by sender and number: when each bundle was offered
 }
 
-func congestible(seed uint64, frugal bool) *load { return congestibleOf(7, seed, frugal) }
+func congestible(seed uint64, frugal bool) *load { return congestibleOf(ledger.LatestProtocol, 7, seed, frugal) }
 
-func congestibleOf(size int, seed uint64, frugal bool) *load {
+func congestibleOf(protocol ledger.Protocol, size int, seed uint64, frugal bool) *load {
 	// Each committee has a slot in every beat.
-	shape := Shape{Committees: 4, Size: size, Round: beat / 2, Window: 16, EpochRounds: 600, BatchBytes: 2 << 20}
+	shape := Shape{Committees: 4, Size: size, Round: beat / 2, Window: 16, EpochRounds: 600, BatchBytes: 2 << 20, Protocol: protocol}
 	w := quietWorld(seed, shape)
 	copies := shape.Size - 1 + shape.Committees - 1 // for its row and its column
 	for _, m := range w.machines {
@@ -221,8 +221,8 @@ func fenceShieldsNoCensor(t *testing.T, frugal bool) {
 }
 
 // withCensor returns a load in which committee 1's leader censors processor 0 from a round on.
-func withCensor(seed, from uint64, frugal bool) *load {
-	l := congestible(seed, frugal)
+func withCensor(protocol ledger.Protocol, seed, from uint64, frugal bool) *load {
+	l := congestibleOf(protocol, 7, seed, frugal)
 	liar := l.byID[l.referee.head().Epoch.Plan.Committees[1].Leader(0)]
 	liar.faulty = true
 	liar.withhold(func(_ wire.Peer, m wire.Message) bool {
@@ -237,12 +237,19 @@ func withCensor(seed, from uint64, frugal bool) *load {
 }
 
 // The lane's other committee orders some of the victim's bundles. The censor must go just as soon.
-func TestAStandInDoesNotShieldACensor(t *testing.T) {
+func TestAStandInDoesNotShieldACensor(t *testing.T) { standInShieldsNoCensor(t, ledger.LatestProtocol) }
+
+// No miss is excused in these runs.
+func TestAStandInDoesNotShieldACensorUnderProtocol3(t *testing.T) {
+	standInShieldsNoCensor(t, ledger.Protocol3)
+}
+
+func standInShieldsNoCensor(t *testing.T, protocol ledger.Protocol) {
 	withEitherSender(t, func(t *testing.T, frugal bool) {
 		const from = 20
 		stayed, longest := 0, time.Duration(0)
 		for seed := range *seeds / 300 {
-			l := withCensor(seed, from, frugal)
+			l := withCensor(protocol, seed, from, frugal)
 			l.play(t, func() {
 				leadsFor := func(rounds uint64) bool {
 					for ; l.referee.head().Epoch.Views[1] == 0; l.runFor(beat) {
@@ -265,7 +272,7 @@ func TestAStandInDoesNotShieldACensor(t *testing.T) {
 
 // censorLasts returns for how many rounds a leader stays that censors from a given one.
 func censorLasts(t *testing.T, seed, from uint64, frugal bool) int {
-	l := withCensor(seed, from, frugal)
+	l := withCensor(ledger.LatestProtocol, seed, from, frugal)
 	// The victim cannot reach the lane's other committee.
 	l.sever(func(sender, to *host, m wire.Message) bool {
 		_, submit := m.(*wire.Submit)

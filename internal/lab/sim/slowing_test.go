@@ -20,7 +20,7 @@ type rising struct {
 }
 
 func risen(t *testing.T, size int, seed uint64, frugal bool, test func(*rising)) {
-	l := &rising{congestibleOf(size, seed, frugal), 150 << 10}
+	l := &rising{congestibleOf(ledger.LatestProtocol, size, seed, frugal), 150 << 10}
 	for _, m := range l.machines {
 		m.uplink.rate *= 50
 	}

@@ -162,8 +162,11 @@ func TestAThousandEpochsAtFullSize(t *testing.T) {
 		f.turn(f.roster)
 		absent := 0
 		for c, committee := range f.Plan.Committees {
-			// The first committees have too many absent members, so the first draw moves more than a quarter.
-			if n := f.newcomers(c, before); n < 7 || n > 8 && before.Epoch > 0 || !slices.Equal(committee.Members, drawn.Committees[c].Members) {
+			mayJoin := 8
+			if before.Epoch == 0 { // some of these committees have over f absent members, and are mended by exchanges
+				mayJoin = 10
+			}
+			if n := f.newcomers(c, before); n < 7 || n > mayJoin || !slices.Equal(committee.Members, drawn.Committees[c].Members) {
 				t.Fatalf("%d joined committee %d in epoch %d, or not those drawn beforehand", n, c, f.Plan.Epoch)
 			}
 			absent = max(absent, count(committee.Members, f.absent))
@@ -173,7 +176,7 @@ func TestAThousandEpochsAtFullSize(t *testing.T) {
 				t.Fatalf("committee %d is not led by the first of its line that has stayed in epoch %d", c, f.Plan.Epoch)
 			}
 		}
-		if worst[absent]++; f.Plan.Epoch > 6 && absent > ledger.Faults(30) {
+		if worst[absent]++; absent > ledger.Faults(30) {
 			t.Errorf("%d of the %d absent validators sit together in epoch %d", absent, dead, f.Plan.Epoch)
 		}
 	}

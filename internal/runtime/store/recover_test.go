@@ -9,14 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Bookmarks fall before the first checkpoint, during scans and at their ends. Each must give the very state
 // that execution gave, so that the next blocks lead to the same headers and checkpoints.
 func TestEveryBookmarkGivesTheStateThatExecutionDid(t *testing.T) {
-	told().recoverAtEveryBookmark(t)
-	told().recoverAtEveryBookmark(t)
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) { tell(protocol).recoverAtEveryBookmark(t) })
 }
 
 func (s *story) recoverAtEveryBookmark(t *testing.T) {

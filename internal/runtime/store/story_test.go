@@ -45,10 +45,10 @@ type turn struct {
 
 // told has several checkpoints, skipped bundles, fences, batches that only come with their block, and
 // profiles on both sides of a page's end.
-var told = sync.OnceValue(tell)
+var told = sync.OnceValue(func() *story { return tell(ledger.LatestProtocol) })
 
-func tell() *story {
-	network := testnet.New(testnet.Shape{Accounts: ledger.ProfilePage - 8, EpochRounds: 4, Edit: func(g *ledger.Genesis) {
+func tell(protocol ledger.Protocol) *story {
+	network := testnet.New(testnet.Shape{Protocol: protocol, Accounts: ledger.ProfilePage - 8, EpochRounds: 4, Edit: func(g *ledger.Genesis) {
 		g.Params.CheckpointEpochs = 2
 	}})
 	s := &story{network: network, blocks: []*proof.Block{nil}, profiles: map[ledger.Account][]byte{}}

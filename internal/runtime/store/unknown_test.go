@@ -74,8 +74,7 @@ func TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing(t *testing.T) {
 		}
 	}
 	files := contentsOf(t, disk)
-	delete(files, disk.PathJoin(dir, "log", markSegment.name()))   // only its number counts
-	delete(files, disk.PathJoin(dir, "checkpoints", waypointName)) // a start does without it
+	delete(files, disk.PathJoin(dir, "log", markSegment.name())) // only its number counts
 	writeFile(t, disk, disk.PathJoin(dir, "log", "left"+draftSuffix), []byte("over"))
 	for path, data := range files {
 		var variants [][]byte
