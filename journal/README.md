@@ -168,6 +168,7 @@ The readers, reviewers and testers in these entries were language models that ha
 
 - [Past runs](past-runs.md): what each series on many machines showed, and which commit has its files.
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
+- [A second reading of the tests that have changed since 537f0ad](second-reading-of-changed-tests.md): what is less strict, and what was restored.
 - [Restarts and freezes in a wide fleet, checked from outside](restarts-in-a-wide-fleet.md): no wrong answer among 56 and 84 validators, and all voted again.
 - [Coded history, an upgrade and the seal, checked from outside](two-hours-and-a-check.md): no false receipt or lost block, and in two hours each disk grew only by its share.
 - [Five levers on the wait](latency-levers.md): chained heights and the like lowered the real fleet's median and not its p99, so none was kept.
@@ -533,6 +534,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [121: a leader that takes no bookings stays (open)](bug-121-a-leader-that-takes-no-bookings.md)
 - [123: a leader of the seal can leave out three committees (open)](bug-123-three-committees-left-out.md)
 - [133: protocol 3 shows others' data (open)](bug-133-others-data-can-be-read.md)
+- [Five bugs that have no fix, read a second time](five-bugs-without-a-fix.md): 132, 136, 106, 227 and 133, with the designs that lost.
 - [134: an idle network fills its disk (open)](bug-134-an-idle-network-grows.md)
 - [490: a test took a header's identifier for a return's](bug-490-a-test-took-a-header-for-a-return.md)
 - [491: a slow reserve that had been down never sat again](bug-491-a-slow-reserve-stayed-out.md)

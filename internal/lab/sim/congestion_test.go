@@ -31,7 +31,9 @@ type load struct {
 	due     [][]time.Duration // by sender and number: when each bundle was offered
 }
 
-func congestible(seed uint64, frugal bool) *load { return congestibleOf(ledger.LatestProtocol, 7, seed, frugal) }
+func congestible(seed uint64, frugal bool) *load {
+	return congestibleOf(ledger.LatestProtocol, 7, seed, frugal)
+}
 
 func congestibleOf(protocol ledger.Protocol, size int, seed uint64, frugal bool) *load {
 	// Each committee has a slot in every beat.

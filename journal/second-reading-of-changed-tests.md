@@ -1,0 +1,43 @@
+# A second reading of the tests that have changed since 537f0ad
+
+Date: 2027-01-09. Commit: 00ed76cc. Status: current.
+
+A model that had written none of them read the whole difference of every test, judge and rig that was changed or deleted, and the replacements that are named below.
+It ran only what it restored, and did not plant faults to compare old and new. The journal names each of the 30 tests that have gone.
+
+## Less strict, and still so
+
+| Test | What is lost |
+|---|---|
+| `TestAStandInDoesNotShieldACensor`, with the frugal sender | It failed under the latest protocol, and **was listed as an expected failure in place of a fix**. It now fails only beyond 112 rounds, where the limit is 56. The miss is as old as protocol 3 |
+| `TestABlockThatNobodyHasHoldsUpNoOthers` and the four of sightings and manifests | They run under protocol 6 only, because **the product does less**. Blocks of protocol 3 below a lost one no longer come, which is a new expected failure. Under 4 and 5, only ancestries lead past one |
+| `TestLeadersAreReplaced`, `TestDeadCommitteeIsFencedAndOthersStandIn`, `TestLargeBatchesTravelAsShards` | Their limits and workloads are whole in simulated time, where work and syncs take no time. Nothing limits a real gap in receipts, or shows that real members rebuild a batch |
+| `TestBenchAcrossHosts` | It plays again if a load host misses its start. The 8 s are held only for a client in simulated time |
+| The gateways' tests in simulated time | A program stops in good order where it was killed. Two of them start it again on that folder, and so no longer test its recovery |
+| `TestTheClientIsALightLibrary` | Its limit on this module was passed, and now counts only data. Go source has no bound |
+| `TestAnothersUnlabelledJournalVouchesForNoVotes` | It passes because its folder has this release's mark. The first start is tested only in package `stamp` |
+| `TestARevocationReachesAMountWhoseLinkHasChanged` | The test hands over the revocation itself. No test has both the mount and the log |
+| `TestAWriterWithoutASealNamesItsCursor` | It asks less than the expected failure that it replaces: such a writer still has no seal |
+| `TestAThousandEpochsAtFullSize` | The first draw may bring 10 new members to a committee, and not 8, since later protocols mend committees |
+| Every test that builds a release | It is skipped in a tree without the history. At 537f0ad, payments under protocols 3 and 4 and the upgrade were tested in any tree |
+
+## Restored
+
+| Test | What had been lost |
+|---|---|
+| The simulator's runs that change the fleet | Clients' seals reached only validators that do not vote, and none before protocol 6. So no run could show an honest seal stopping an honest validator. They reach all again |
+| `TestAStandInDoesNotShieldACensorUnderProtocol3` | The run of 537f0ad, with no excuse |
+| `TestTheLogGoesOnAfterFastClocksWithNoProcessorInUse` | `TestTheLogGoesOnAfterClocksThatWereAllFast` left the list of expected failures by gaining a processor. Its former case still halts, and is listed again |
+| `TestOneTokensReceiptsDoNotHoldUpTheOthers`, `TestOneTokensReceiptsLeaveSomeOfASmallQuota` | Under protocol 3 the flood asked for a payee's receipt, which is now refused at no cost. It asks for the sender's. Under the latest, the other token asks as a payee again |
+| `TestEveryBookmarkGivesTheStateThatExecutionDid` | It played the latest protocol twice, and 3 not at all. It plays each |
+| `TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing` | It left out the waypoint |
+| `TestAThousandEpochsAtFullSize` | The first draw had no upper bound. No committee may now have over f absent members from the first draw on, and not from the seventh |
+| `TestAnUpdateCannotOmitOrAdd` | An update without its credits, but with their salts |
+
+## As strict, given the promises that changed on purpose
+
+- **`TestPlantedBugs`** is stricter. No bug has gone, five are new, and only runs of the latest protocol count. One is planted in two checks, since either now stops it. One counts only under protocol 3, and has a twin for later ones.
+- **`test/check`** admits one logged rejection for each return that was never paid, and the authority's release. It no longer excuses `PDNG` for a used `TxId`. Its validators waive the wait for processors, so it does not test that.
+- **The black-box judge** admits rejections, deposits and revocations within counts, and a payee's 403 only for the time of protocol 3. It does not count releases, which move nothing. `fast-clocks` is no longer excused.
+- **The tests of fences** are outdone by `TestNoDelayedCopyTakesEffectAfterARejection`, which allows no copy at all. Those of `pay` and of webhooks' cursors refuse or repeat more, and never less.
+- **Tests of going back, and of paying under protocols 3 and 4,** went with that code. The store's faults now strike the latest protocol, and protocol 3 only at its first start and its switch.
