@@ -43,6 +43,19 @@ func TestASecondLogIsNoticedThoughItsOldBlocksArePruned(t *testing.T) {
 	}
 }
 
+// The search for a block to begin from goes back in doubling strides, and so asks for some that are older than it needs.
+func TestAWriterResumesThoughAllButItsHorizonIsPruned(t *testing.T) {
+	for own := range 2 {
+		worlds, indexes := prunedLogs(t, ledger.LatestProtocol)
+		w := worlds[0]
+		w.tamper = prunedThrough(w.State.Height())
+		w.run(Retention(MinHorizon) + time.Second)
+		if w.resumes(indexes[own]) != (own == 0) {
+			t.Errorf("with the index of log %d, it ended with %v", own, w.users[0].fatal)
+		}
+	}
+}
+
 // All but one validator give the other log's hashes, and its header at the stored height.
 func TestFalseHashesNeitherHideASecondLogNorFeignOne(t *testing.T) {
 	for own := range 2 {

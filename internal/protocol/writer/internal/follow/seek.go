@@ -37,6 +37,8 @@ type Seek struct {
 	young  uint64     // the lowest height that is thought to be too young
 	old    env.Cursor // the highest that is known to be old enough; at first, genesis
 	stride uint64
+	asked  uint64 // the height of the probe
+	lost   uint64 // a height that nobody has given, so that the search stays above it; or zero
 
 	probe          *Fetch        // nil between two
 	first, oldSeal *proof.Sealed // of the first probe that was answered, and of old
@@ -76,8 +78,10 @@ func (s *Seek) compared() bool {
 // Step goes on with the search, and returns the block's cursor once it is done.
 func (s *Seek) Step() (at env.Cursor, done bool) {
 	if s.probe != nil {
-		_, answered := s.fetcher.Step(s.probe)
-		if !answered {
+		if _, answered := s.fetcher.Step(s.probe); !answered && s.answered && s.probe.Stuck() {
+			s.probe.End()
+			s.lost = s.asked // it may be pruned, and a later one may do
+		} else if !answered {
 			s.doubtHead()
 			return at, false
 		}
@@ -100,6 +104,10 @@ func (s *Seek) Step() (at env.Cursor, done bool) {
 		return s.old, true
 	case !s.answered:
 		s.askFor(s.head)
+	case s.lost > s.old.Height && s.young-s.lost > 1:
+		s.askFor(s.lost + (s.young-s.lost)/2)
+	case s.lost > s.old.Height: // no later one will do, so it waits for those
+		s.askFor(s.lost)
 	case s.old.Height == 0 && s.stride < gap:
 		s.askFor(s.young - s.stride)
 		s.stride *= 2
@@ -144,12 +152,12 @@ func (s *Seek) askFor(height uint64) {
 		}
 		if at.Time <= s.present-int64(s.retention) && !s.owes(at, s.present) {
 			s.old, s.oldSeal = at, &answer.Updates[0].Sealed
-		} else {
-			s.young = height
+		} else if s.young = height; height == s.lost {
+			s.lost = 0
 		}
 		return nil
 	})
-	s.probe = &Fetch{Question: question, Accept: accept, Patience: 2 * s.env.Unit}
+	s.asked, s.probe = height, &Fetch{Question: question, Accept: accept, Patience: 2 * s.env.Unit}
 }
 
 // verify returns the cursor at a height. The seal may be by the fleet of a roster that was made from the newest by
