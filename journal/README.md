@@ -584,3 +584,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.
 - [A test of ISO 20022's identifiers](a-test-of-iso-identifiers.md): five faults mended, and four limits left.
 - [A test of upgrades from real builds](a-test-of-upgrades-from-real-builds.md): nothing lost or paid twice, and five limits.
+- [Testing old blocks that are proved by hashes](testing-old-blocks-by-hashes.md): a false `Order`, a gateway that waited for a pruned block, and blocks below lost ones of protocol 3.

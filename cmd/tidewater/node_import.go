@@ -20,6 +20,7 @@ type nodeImportCommand struct {
 	Sources []string `arg:"" name:"source" type:"path" help:"Another validator's data_dir, or a file that audit --raw wrote. Name together all folders that have shares."`
 	First   uint64   `default:"1" placeholder:"HEIGHT" help:"Take no block below this one."`
 	Last    uint64   `placeholder:"HEIGHT" help:"Take no block above this one."`
+	Trust   bool     `name:"trust-sources" help:"Take blocks of protocols before 6 on their seals, where a lost block leaves no hash that leads to them. Only for sources that you know to be of this log."`
 }
 
 func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
@@ -27,7 +28,7 @@ func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
-	from := store.Import{Heights: catchup.Span{First: c.First, Last: cmp.Or(c.Last, math.MaxUint64)}}
+	from := store.Import{Heights: catchup.Span{First: c.First, Last: cmp.Or(c.Last, math.MaxUint64)}, Trusted: c.Trust}
 	if from.Heights.First > from.Heights.Last {
 		return usageError{errors.New("--first is above --last")}
 	}

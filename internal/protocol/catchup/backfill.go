@@ -36,6 +36,7 @@ type backfill struct {
 	holes         []Span     // of this sweep, that have not been begun
 	descent       *descent   // into the hole in hand, or nil
 	hashes        hashFill
+	sightings     sightings
 	missingBlocks uint64
 	missingPages  int
 	stateless     bool                 // the disk has neither the whole log nor a sound checkpoint
@@ -59,7 +60,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	}
 	r.wake(b.nextSweep)
 	b.hashes.plan(r, now)
-	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.hashes.fetcher) {
+	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.hashes.fetcher) && b.sightings.idle() {
 		return
 	}
 	pace := r.pacer.pace(now)
@@ -76,6 +77,7 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	if !idle(b.hashes.fetcher) {
 		b.hashes.fetcher.step(now, min(pace, r.pacer.limit/blockFraction))
 	}
+	b.sightings.step(r, now, pace)
 }
 
 func idle(f *fetcher) bool { return f == nil || f.open == 0 }
@@ -105,10 +107,11 @@ func (b *backfill) sweepBlocks(r *Replica) {
 		return
 	}
 	if b.holes = holes; len(holes) == 0 {
-		b.blocks = nil
+		b.blocks, b.sightings = nil, sightings{}
 	} else if b.blocks == nil || b.roster != r.books.Roster.Hash {
 		b.blocks, b.roster = newFetcher(r, blockWindow, backfillTries), r.books.Roster.Hash
-		b.blocks.scouts = true // with retention, only the archives have old blocks
+		b.sightings.fetcher = nil // it has the former fleet
+		b.blocks.scouts = true    // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}
 }

@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestABlockThatNobodyHasHoldsUpNoOthers(t *testing.T) {
 	}
 }
 
-// The tree has zeros for those headers.
+// The tree has zeros for those headers, and the log stands still.
 func TestALostBlockOfProtocol3HoldsUpNoOthers(t *testing.T) {
 	w, _, givenUp := twoLogs(t, ledger.Protocol3)
 	lost := catchup.Span{First: 37, Last: 37}
@@ -264,4 +265,16 @@ func TestACheckpointOfALogThatWasGivenUpReplacesNothing(t *testing.T) {
 	if w.disk.Height() != accepted.State.Height() || w.events["restore_begun"] > 0 {
 		t.Errorf("its disk has gone to height %d, with the events %v", w.disk.Height(), w.events)
 	}
+}
+
+// Each sweep must find a good part of what is left below the lost blocks, and not just the lowest.
+func TestBlocksBelowManyLostOnesComeSoon(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{Protocol: ledger.LatestProtocol, Committees: 1, Size: 4, EpochRounds: 100, Edit: everyEpoch}).Sealer()
+	for sealer.Begin(); sealer.State.Head().Header.Checkpoint.Height < 2000; {
+		sealer.Seal()
+	}
+	w, lost := pastOf(t, sealer).world(t, 1000, catchup.Config{}), catchup.Span{First: 1061, Last: 1800}
+	w.restore(w.top(), time.Minute)
+	w.conduct = lacking(lost)
+	w.until("all other blocks", 80*time.Minute, func() bool { return slices.Equal(w.disk.Holes(), []catchup.Span{lost}) })
 }

@@ -109,6 +109,19 @@ func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
 	return best
 }
 
+// poll takes the best source that has not been asked, or returns nil.
+func (s *sources) poll(asked map[ledger.ValidatorID]bool) (best *source) {
+	for i := range s.all {
+		if peer := &s.all[i]; !asked[peer.id] && (best == nil || s.expected(peer) < s.expected(best)) {
+			best = peer
+		}
+	}
+	if best != nil {
+		best.busy, asked[best.id] = best.busy+1, true
+	}
+	return best
+}
+
 // served records a useful answer.
 func (s *sources) served(peer *source, took time.Duration) {
 	took = max(took, time.Microsecond)

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -60,9 +61,12 @@ func (s *Store) ownHashes() hashtree.Source {
 	}
 }
 
-// scrubHashes checks the tree wherever that is due, and fills it from the held blocks.
+// scrubHashes checks the tree wherever that is due, and fills it from the held blocks. The tree grows with the log's age even if
+// the blocks are pruned, so it takes one turn at a time, and the blocks do not wait for all of it.
 func (s *Store) scrubHashes() error {
-	return s.fail(s.tree.mend(s.tree.openings(func(hashtree.Node) bool { return true }), func(hashtree.Node) bool { return s.restScrub() }, s.ownHashes()))
+	end := time.Now().Add(scrubRetry)
+	goOn := func(hashtree.Node) bool { return time.Now().Before(end) && s.restScrub() }
+	return s.fail(s.tree.mend(s.tree.openings(func(hashtree.Node) bool { return true }), goOn, s.ownHashes()))
 }
 
 // saveHashes makes sure of the hashes of blocks that are about to be deleted.

@@ -5,11 +5,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -69,6 +71,32 @@ func TestHashesThatRotAreMended(t *testing.T) {
 			t.Error("a rotten hash is believed")
 		}
 		time.Sleep(patrolPause + time.Minute)
+		s.requireEveryHash(t, store.Store)
+	})
+}
+
+// Slow reads stand for the tree of a log that is years old.
+func TestALargeTreeHoldsUpNoBlocksAndIsCheckedToItsEnd(t *testing.T) {
+	s := told()
+	synctest.Test(t, func(t *testing.T) {
+		fs, slow := s.written(t), new(atomic.Bool)
+		data := readFile(t, fs, dir+"/"+treeName)
+		data[int(hashtree.Leaf(2))*nodeBytes]++
+		writeFile(t, fs, dir+"/"+treeName, data)
+		slow.Store(true)
+		store := s.start(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, treeName) && slow.Load() {
+				time.Sleep(20 * time.Second)
+			}
+			return nil
+		})))
+		defer store.Close()
+		time.Sleep(10 * time.Minute)
+		if blocks, _ := store.Unchecked(); blocks > 0 {
+			t.Errorf("%d blocks wait for the tree", blocks)
+		}
+		time.Sleep(5 * time.Hour)
+		slow.Store(false)
 		s.requireEveryHash(t, store.Store)
 	})
 }
@@ -197,6 +225,27 @@ func TestAnImportPassesLostBlocksByAFoldersHashes(t *testing.T) {
 	if !strings.HasSuffix(fs.String(), before) {
 		t.Errorf("the folder has changed from %s to %s", before, fs.String())
 	}
+}
+
+// Nobody has blocks 41 to 80, or their hashes. The other log differs from block 3 on, and the store has that one.
+func TestOnlyATrustedSourceOfAnEarlierProtocolPassesLostBlocksBySeals(t *testing.T) {
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		own, other := twins(protocol)
+		store := holding(t, vfs.NewMem(), dir, own, own.Blocks[99:])
+		must(t, errors.Join(store.Keep(catchup.Keep{Blocks: own.Blocks[:3]}), store.Flush()))
+		unsealed := slices.Clone(own.Blocks[:40])
+		for i, b := range unsealed {
+			unsealed[i] = new(*b)
+			unsealed[i].Seal.Signature = other.Blocks[99].Seal.Signature
+		}
+		export, hole := []Donor{donating("export", own.Blocks[:40])}, catchup.Span{First: 4, Last: 99}
+		store.mustImport(t, own, Import{Donors: export}, hole)
+		store.mustImport(t, own, Import{Donors: []Donor{donating("another log", other.Blocks[:40]), donating("false seals", unsealed)}, Trusted: true}, hole)
+		if protocol < ledger.Protocol6 {
+			hole.First = 41
+		}
+		store.mustImport(t, own, Import{Donors: export, Trusted: true}, hole)
+	})
 }
 
 func TestAnImportRefusesAnotherNetworksFolder(t *testing.T) {

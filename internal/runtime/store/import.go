@@ -36,6 +36,9 @@ type Import struct {
 	// Folders are other validators'. They are only read, and give whole blocks, shares and hashes.
 	Folders []string
 	Donors  []Donor
+	// Trusted lets a block of a protocol before 6 in on its seal, if no hash leads to it. That saves the blocks below a lost one. It is off
+	// because a seal may be of another log, and is for sources that the operator knows. See journal/testing-old-blocks-by-hashes.md.
+	Trusted bool
 }
 
 // Imported is what came of an Import.
@@ -49,7 +52,7 @@ type Imported struct {
 
 // Import fills holes with the blocks that hashes tie to the head. Call it after Load.
 func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
-	im := &importer{Store: s, from: from, faults: map[string]error{}}
+	im := &importer{Store: s, from: from, faults: map[string]error{}, astray: map[string]bool{}}
 	defer im.close()
 	if err := im.openFolders(); err != nil {
 		return Imported{}, err
@@ -68,6 +71,7 @@ type importer struct {
 	from    Import
 	folders []*Store
 	faults  map[string]error
+	astray  map[string]bool // donors that are not trusted, since they contradict the blocks that are held
 	batch   []*proof.Block
 	bytes   int
 	done    Imported
@@ -170,7 +174,7 @@ func (im *importer) find(height uint64, above *proof.Header) *proof.Block {
 	for i, donor := range im.from.Donors {
 		b, err := donor.Block(height)
 		if err == nil {
-			err = im.admit(height, b, above)
+			err = im.admit(donor, height, b, above)
 		}
 		if failures[i] = err; err == nil {
 			return b
@@ -190,14 +194,17 @@ var (
 	errUnproved = errors.New("no hash leads to it from this validator's log, since later blocks are missing")
 )
 
-func (im *importer) admit(height uint64, b *proof.Block, above *proof.Header) error {
+func (im *importer) admit(donor Donor, height uint64, b *proof.Block, above *proof.Header) error {
 	var want, votes canon.Hash
 	if above != nil {
 		want, votes = above.Previous, above.ParentVotes
 	} else if err := cmp.Or(im.keep(), im.fail(im.tree.offer(hashtree.Named(b)))); err != nil { // the blocks may prove more hashes
 		return err
 	} else if want, _ = im.HeaderHash(height); want.IsZero() {
-		return errUnproved
+		if err := im.trust(donor, height, b); err != nil {
+			return err
+		}
+		want = b.Header.Hash()
 	}
 	if b.Header.Hash() != want {
 		return errOtherLog
@@ -207,4 +214,40 @@ func (im *importer) admit(height uint64, b *proof.Block, above *proof.Header) er
 		return err
 	}
 	return b.Verify(im.from.Scheme, sealer)
+}
+
+// trust decides on a block that no hash leads to. The donor's blocks below it will follow by their hashes, so it first
+// compares both ends of those with the blocks that are held.
+func (im *importer) trust(donor Donor, height uint64, b *proof.Block) error {
+	if !im.from.Trusted || b.Header.Version >= ledger.Protocol6 {
+		return errUnproved
+	} else if _, givenUp := b.Header.GivenUp(im.from.Roster); givenUp || b.Header.Height != height || im.astray[donor.Name] {
+		return errOtherLog
+	}
+	if err := b.Verify(im.from.Scheme, chain.RosterOf(im.from.Roster, &b.Header)); err != nil {
+		return err
+	}
+	hole, lowest := catchup.Span{First: height, Last: height}, b
+	for _, span := range im.Holes() {
+		if span.First <= height && height <= span.Last {
+			hole = span
+		}
+	}
+	for next := height - 1; next >= hole.First; next-- {
+		parent, err := donor.Block(next)
+		if err != nil || parent.Header.Hash() != lowest.Header.Previous {
+			break
+		}
+		lowest = parent
+	}
+	below, belowErr := im.Block(hole.First - 1)
+	above, aboveErr := im.Block(hole.Last + 1)
+	if im.astray[donor.Name] = belowErr == nil && excludes(below, lowest) || aboveErr == nil && excludes(b, above); im.astray[donor.Name] {
+		return errOtherLog
+	} else if undecided(belowErr) {
+		return belowErr
+	} else if undecided(aboveErr) {
+		return aboveErr
+	}
+	return nil
 }

@@ -18,7 +18,7 @@ const (
 // A read notes for itself what it finds damaged, or cannot read.
 func (s *Store) patrol() {
 	for s.pause(patrolPause); s.Err() == nil; s.pause(patrolPause) {
-		s.tree.doubt() // the scrub does the reading
+		s.tree.doubtIfChecked() // the scrub does the reading
 		var last *segment
 		top, reopening := s.Height(), s.newReopening()
 		for height, g := s.blocks.nextHeld(1); g != nil && height <= top && s.Err() == nil; height, g = s.blocks.nextHeld(height + 1) {

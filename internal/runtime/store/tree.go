@@ -114,6 +114,13 @@ func (t *tree) doubt() {
 	t.settle(nil, roots)
 }
 
+// doubtIfChecked lets a check that is under way end, or the oldest part of a large file would never have its turn.
+func (t *tree) doubtIfChecked() {
+	if len(t.openings(func(n hashtree.Node) bool { return !t.open[n].lacked })) == 0 {
+		t.doubt()
+	}
+}
+
 // settle replaces an opening, if there is one, by those below it.
 func (t *tree) settle(old *hashtree.Node, below []hashtree.Subtree) {
 	var openings []opening
