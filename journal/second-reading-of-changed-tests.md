@@ -3,14 +3,14 @@
 Date: 2027-01-09. Commit: 00ed76cc. Status: current.
 
 A model that had written none of them read the whole difference of every test, judge and rig that was changed or deleted, and the replacements that are named below.
-It ran only what it restored, and did not plant faults to compare old and new. The journal names each of the 30 tests that have gone.
+It ran only what it restored, and did not plant faults to compare old and new. The journal names each test that has gone.
 
 ## Less strict, and still so
 
 | Test | What is lost |
 |---|---|
 | `TestAStandInDoesNotShieldACensor`, with the frugal sender | It failed under the latest protocol, and **was listed as an expected failure in place of a fix**. It now fails only beyond 112 rounds, where the limit is 56. The miss is as old as protocol 3 |
-| `TestABlockThatNobodyHasHoldsUpNoOthers` and the four of sightings and manifests | They run under protocol 6 only, because **the product does less**. Blocks of protocol 3 below a lost one no longer come, which is a new expected failure. Under 4 and 5, only ancestries lead past one |
+| `TestABlockThatNobodyHasHoldsUpNoOthers`, for the two tests of manifests | It runs under protocol 6 only, because **the product does less**. In a stall, blocks of protocol 3 below a lost one no longer come, even if a manifest names them. Sightings and their tests [have come back](testing-old-blocks-by-hashes.md) for a log that moves |
 | `TestLeadersAreReplaced`, `TestDeadCommitteeIsFencedAndOthersStandIn`, `TestLargeBatchesTravelAsShards` | Their limits and workloads are whole in simulated time, where work and syncs take no time. Nothing limits a real gap in receipts, or shows that real members rebuild a batch |
 | `TestBenchAcrossHosts` | It plays again if a load host misses its start. The 8 s are held only for a client in simulated time |
 | The gateways' tests in simulated time | A program stops in good order where it was killed. Two of them start it again on that folder, and so no longer test its recovery |
