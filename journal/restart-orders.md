@@ -35,6 +35,7 @@ must be fetched again. That seemed right for an event that follows the loss of a
 - I expected that the old log seals nothing once the order has. `spec/order.m` refuted that in its first run: a vote cast before the order, one after, and a liar's complete the open height. The true property is that it gets no new quorum.
 - Survivors and the new fleet shunned each other for forged votes, so the order did not get through: one of six seeds never rejoined. Shunned peers now exchange orders. In 120 restarts of ten validators, with a liar that replays the old log's messages, all voted after 8 to 39 s.
 - A survivor whose anchor had the order refused to start. Anchors are renewed by a daily job, so that was the usual case. It now keeps its log until it sees a seal.
+- The new log used the lost positions again. A tester showed that a reader of events then skips new credits in silence, and a retried acceptance could name another hold. An order now leaves 10^12 positions out. The other cure, a cursor that names the order, would have changed every reader's program.
 
 **Limits.** A validator on an empty disk that is fed the abandoned log below the order's height, where two logs had parted earlier, stops when the true blocks do not fit. It takes no wrong state.
 A survivor with one amendment too large for a handshake is found only by an anchor or a gateway's seal.

@@ -192,3 +192,25 @@ func TestASuspensionNeedNotWaitForASwitchFromAnOldProtocol(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPositionIsUsedAgainAfterARestart(t *testing.T) {
+	s, used := sealerOfFour(ledger.LatestProtocol), map[uint64]bool{}
+	s.Writer(0)
+	kept := s.State.Height()
+	for _, back := range []bool{true, true, false, true} { // to the same header, which voids the orders since, or to a later one
+		var lost uint64
+		s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5))).Each(func(_ *ledger.Bundle, l *ledger.Logged) { lost = l.Position })
+		if used[lost] {
+			t.Errorf("position %d is used again", lost)
+		}
+		used[lost] = true
+		height := s.State.Height() - 1
+		if back {
+			height = kept
+		}
+		s, _ = s.Restarted(height)
+		if _, skipped := s.State.Roster().Skips(lost); !skipped || s.Seal().Header.Position < lost {
+			t.Errorf("position %d is not left out, and the log is at %d", lost, s.State.Books().Position)
+		}
+	}
+}

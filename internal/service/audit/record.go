@@ -15,13 +15,16 @@ import (
 // record does an auditor's own work on a block that the state has just executed, given the books as they were before it.
 func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before *ledger.Books) error {
 	last := t.sums.Position
+	if len(b.Order) > 0 && a.report.Position < last && last < b.Before() {
+		return fmt.Errorf("the log has no position %d: a restart order has given up all after %d, and it goes on after %d", last, a.report.Position, b.Before())
+	}
 	if a.last = b; last < b.Header.Position {
 		a.beyond, a.before = b, before
 	}
 	if err := a.checkDebits(t.debits); err != nil {
 		return err
 	}
-	if netted := a.net.observe(&b.Header, a.report.Position, last); netted || a.Entry != nil {
+	if netted := a.net.observe(&b.Header, max(a.report.Position, b.Before()), last); netted || a.Entry != nil {
 		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			if from, to, amount, pays := payment(l); pays && netted {
 				a.net.add(l.Position, from, to, amount)
@@ -35,7 +38,7 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 		t.completes = done.Manifest.Checkpoint()
 	}
 	if a.Files.Flows != "" && last == b.Header.Position {
-		a.writeFlows(t, b.Before())
+		a.writeFlows(t, a.report.Position)
 	}
 	a.report.add(t)
 	a.authorityNamed = a.authorityNamed || t.authorityNamed
@@ -176,7 +179,7 @@ func (a *auditor) sanctions() (suspended []ledger.ProcessorID, embargoed int) {
 		}
 	}
 	if a.beyond != nil {
-		if len(a.beyond.Order) > 0 && a.report.Position > a.beyond.Before() { // it is in force before the block's first entry
+		if len(a.beyond.Order) > 0 && a.report.Position >= a.beyond.Before() { // it is in force before the block's first entry
 			amendments = len(books.Roster.Amendments) + len(a.beyond.Order)
 		}
 		a.beyond.Each(func(_ *ledger.Bundle, l *ledger.Logged) {

@@ -24,7 +24,16 @@ func TestAnAuditPassesARestartOrderByWhichAProcessorJoins(t *testing.T) {
 	if s.State.Books().Of(id).Accounts != 1 {
 		t.Fatal("the joiner has opened no account")
 	}
-	for until := range s.State.Books().Position + 1 {
+	for until := uint64(0); until <= s.State.Books().Position; until++ {
+		if last, skipped := order.Roster.Skips(until); skipped {
+			o := options(s)
+			if o.Until = &until; until < last {
+				if _, err := Run(t.Context(), o); err == nil {
+					t.Errorf("an audit ends at position %d, which was given up", until)
+				}
+			}
+			until = last
+		}
 		o := options(s)
 		o.Until, o.Files = &until, filesIn(t.TempDir())
 		report := run(t, o)

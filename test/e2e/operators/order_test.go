@@ -3,7 +3,9 @@
 package operators
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/proof"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -114,8 +118,16 @@ func TestOperatorsRestartALogFromBackups(t *testing.T) {
 	awaitReady(t, witness.URL)
 	awaitReady(t, absent.URL)
 	again, refused := pay(witness, 2, "1:2"), pay(witness, 3, "2:2")
-	if retried := pay(absent, 1, "0:2"); retried != kept || positionOf(again) <= positionOf(kept) || !strings.Contains(refused, "suspended") {
+	if retried := pay(absent, 1, "0:2"); retried != kept || positionOf(again) <= positionOf(lost) || !strings.Contains(refused, "suspended") {
 		t.Errorf("the kept payment was %q, and is %q; the lost one gives %q, and one to the suspended %q", kept, retried, again, refused)
+	}
+	var none proof.Receipt
+	err := (&api.Caller{URL: witness.URL, Token: witness.Token}).Get(t.Context(), fmt.Sprintf("/v1/receipts/%d?wait=1m", positionOf(lost)), &none)
+	if p := new(api.Problem); !errors.As(err, &p) || p.Status != http.StatusNotFound {
+		t.Errorf("the lost payment's position gives %v", err)
+	}
+	if ended := n.Run("audit", "--until", fmt.Sprint(positionOf(lost))); !strings.Contains(ended.Stderr, "given up") {
+		t.Errorf("an audit up to it gives %+v", ended)
 	}
 	c.run("anchor", "--from", file).Must(t)
 	c.verifyReceipt(positionOf(kept))

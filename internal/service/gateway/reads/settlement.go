@@ -91,14 +91,20 @@ func (s *Service) checkLogOf(ctx context.Context, flows *audit.Flows, period vie
 		}
 		return nil
 	}
-	if !flows.Logged.IsZero() {
+	roster, next := s.Client.Roster(), flows.Position+1
+	if last, skipped := roster.Skips(next); skipped {
+		next = last + 1
+	}
+	if last, skipped := roster.Skips(flows.Position); skipped && last != flows.Position {
+		return errAnotherLog
+	} else if !skipped && !flows.Logged.IsZero() {
 		if err := check(flows.Position, flows.Logged.Equal); err != nil {
 			return err
 		}
 	}
 	switch p := s.Client.Progress(); {
-	case p.Position > flows.Position:
-		return check(flows.Position+1, flows.Time.Before)
+	case p.Position >= next:
+		return check(next, flows.Time.Before)
 	case flows.Closed && p.Time < period.Before:
 		return errors.New("this gateway has not followed the log to the period's end")
 	}
