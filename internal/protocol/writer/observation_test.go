@@ -57,3 +57,38 @@ func TestAWriterWithoutASealNamesItsCursor(t *testing.T) {
 		}
 	}
 }
+
+// Old blocks that keep coming do not show that the log moves, and reading them all may take hours.
+func TestAWriterSpeaksWhileItReadsALongLog(t *testing.T) {
+	for name, asks := range map[string]bool{"validators that wait": true, "validators that vote": false} {
+		w := newWorld(t, testnet.Shape{})
+		w.run(30 * time.Second)
+		fleet := w.State.Roster().Fleet
+		w.stalled, w.interval = asks, map[ledger.ValidatorID]time.Duration{}
+		for _, id := range fleet {
+			w.interval[id] = 100 * time.Millisecond
+		}
+		u, told := w.start(), map[uint16]bool{}
+		for end := w.now.Add(5 * time.Second); w.now.Before(end); w.tick() {
+			for _, e := range u.sent {
+				switch id := ledger.ValidatorID(e.To.ID); e.Message.(type) {
+				case *wire.Status:
+					if asks {
+						w.post(id, u, &wire.Inquiry{Height: w.State.Height()})
+					} else if !u.follows(id) {
+						t.Errorf("%s: it knocked at %d, which is no source", name, id)
+					}
+				case *wire.Observation:
+					told[e.To.ID] = true
+				}
+			}
+			u.sent = nil
+		}
+		if at := u.head.Cursor().Height; at == 0 || at >= w.State.Height() {
+			t.Fatalf("%s: it has read %d blocks of %d", name, at, w.State.Height())
+		}
+		if asks && len(told) != len(fleet) {
+			t.Errorf("%s: it answered %d of %d", name, len(told), len(fleet))
+		}
+	}
+}
