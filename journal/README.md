@@ -586,3 +586,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A test of upgrades from real builds](a-test-of-upgrades-from-real-builds.md): nothing lost or paid twice, and five limits.
 - [Testing old blocks that are proved by hashes](testing-old-blocks-by-hashes.md): a false `Order`, a gateway that waited for a pruned block, and blocks below lost ones of protocol 3.
 - [A test of the wait after a gap](a-test-of-the-wait-after-a-gap.md): no halt in about 100 restarts; a client now speaks while it reads old blocks.
+- [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.

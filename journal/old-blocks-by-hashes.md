@@ -1,6 +1,6 @@
 # Old blocks are proved by a tree of hashes, whoever has them
 
-Date: 2027-01-09. Commit: 59979847. Status: current.
+Date: 2027-01-09. Commit: 59979847. Status: current. [A later entry](importing-above-the-head.md) takes `node import` above the head.
 
 **The problem.** A header's `history` commits to all earlier ones, but the nodes of that tree lived only in the blocks, and went with them. Four known bugs had that cause, and three had tests that were expected to fail.
 

@@ -14,7 +14,7 @@ It recorded every answer, and afterwards submitted every key again. An answer fr
 | `verify` called a kept payment's receipt invalid and given up | The receipt had been issued again under a block that was then lost | Go, the console and TypeScript judge it by its own header |
 | A validator that had voted under an order began it again on an empty disk, with a journal that claimed to be whole | Only a start with `--restart` left the mark, and survivors rejoin without the flag | The first vote under an order leaves it |
 | Two files from one proposal split the fleet, and the error's advice could not help | An order's hash covers its approvals | The error names both, and the guide has a cure, which was tried |
-| The guide counted on exports | `node import` takes no block above a validator's last | The guide says so. **Payments that only an export has are still lost** |
+| The guide counted on exports | `node import` takes no block above a validator's last | [It now does](importing-above-the-head.md) |
 | A reader that resumes after a lost position skips new events unseen | Positions are used again, and a cursor is only a position | The guide has readers set it back. **No gateway can detect the slip** |
 | A validator with a second log that is shorter than the order's exits, and is not put aside | Only hashes can tell that log from a backup | The guide has its folder moved aside |
 

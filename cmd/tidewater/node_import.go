@@ -60,7 +60,7 @@ func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
 	if c.First > 1 || c.Last > 0 {
 		lacks += " among the heights that were asked for"
 	}
-	err = out.print(map[string]any{"imported": done.Blocks, "missing": missing, "holes": holes},
-		"Imported %d blocks. Validator %d now lacks %s.", done.Blocks, setup.ID, lacks)
+	err = out.print(map[string]any{"imported": done.Blocks, "height": done.Height, "missing": missing, "holes": holes},
+		"Imported %d blocks. Validator %d now reaches height %d, and lacks %s.", done.Blocks, setup.ID, done.Height, lacks)
 	return errors.Join(append(done.Faults, err)...)
 }

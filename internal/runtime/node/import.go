@@ -5,20 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Import fills the holes of a stopped validator's log. It supplies the Roster and the Scheme.
+// Import fills the holes of a stopped validator's log, and extends it. It supplies the State, the Trust and the Scheme.
 func Import(ctx context.Context, setup *config.Setup, log *slog.Logger, from store.Import) (_ store.Imported, err error) {
-	const advice = "only a validator's own log can prove old blocks, so start it, and stop it once it has caught up"
-	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
-		return store.Imported{}, fmt.Errorf("%s: %w", advice, err)
-	}
 	n := &node{setup: setup, log: log}
 	if n.store, err = store.Open(setup.DataDir, store.Options{Owner: &setup.ID, Log: log, SegmentBytes: int64(setup.SegmentKiB) << 10}); err != nil {
 		return store.Imported{}, err
@@ -36,12 +32,31 @@ func Import(ctx context.Context, setup *config.Setup, log *slog.Logger, from sto
 	if err != nil {
 		return store.Imported{}, fmt.Errorf("loading %s: %w", setup.DataDir, err)
 	}
+	if from.Trust, err = n.importTrust(state); err != nil {
+		return store.Imported{}, err
+	}
 	if err := n.stamps.Loaded(); err != nil {
 		return store.Imported{}, fmt.Errorf("stamping %s: %w", setup.DataDir, err)
 	}
-	if n.store.Height() == 0 {
-		return store.Imported{}, errors.New(advice)
+	from.State, from.Scheme = state, keys.BLS
+	done, err := n.store.Import(ctx, from)
+	if err == nil && done.Height == 0 {
+		err = errors.Join(append(done.Faults, errors.New("this validator is empty, so it needs the log from block 1 on; "+
+			"if no source has that, start it, and stop it once it has caught up"))...)
 	}
-	from.Roster, from.Scheme = state.Roster(), keys.BLS
-	return n.store.Import(ctx, from)
+	return done, err
+}
+
+// importTrust is a start's trust, with two differences. It may have expired, since hashes alone prove the blocks of a hole.
+// And it keeps an order that gives up the validator's last blocks, so that no more of those are taken.
+func (n *node) importTrust(state *chain.State) (proof.Trust, error) {
+	trust, err := n.loadTrust(state)
+	if err != nil && !errors.Is(err, proof.ErrExpired) {
+		return trust, err
+	}
+	anchored, err := n.loadAnchors()
+	if err != nil || !trust.Roster.DescendsFrom(anchored.Roster) {
+		return anchored, err
+	}
+	return trust, nil
 }

@@ -18,7 +18,7 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 	if err := n.checkNoFork(); err != nil {
 		return proof.Trust{}, err
 	}
-	trust, err := anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), n.ownAnchor(), n.setup.RosterFile)
+	trust, err := n.loadAnchors()
 	if err != nil {
 		return trust, err
 	}
@@ -41,6 +41,10 @@ func (n *node) loadTrust(state *chain.State) (proof.Trust, error) {
 		}
 	}
 	return trust, checkTrust(trust, time.Now())
+}
+
+func (n *node) loadAnchors() (proof.Trust, error) {
+	return anchors.Load(proof.TrustGenesis(n.setup.Founding), n.log, anchors.Beside(n.setup.Genesis), n.ownAnchor(), n.setup.RosterFile)
 }
 
 // keepDate keeps the log from setting the trust's date back. An operator vouches for roster_file, and the log may have gone a little further.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -157,7 +158,8 @@ func donating(name string, blocks []*proof.Block) Donor {
 
 func (s *Store) mustImport(t *testing.T, log *testnet.Sealer, from Import, missing ...catchup.Span) Imported {
 	t.Helper()
-	from.Roster, from.Scheme, from.Heights = log.State.Roster(), log.Network.Scheme, catchup.Span{First: 1, Last: math.MaxUint64}
+	from.State, from.Trust.Roster = chain.New(log.Network.Roster, log.Network.Scheme), cmp.Or(from.Trust.Roster, log.State.Roster())
+	from.Scheme, from.Heights = log.Network.Scheme, catchup.Span{First: 1, Last: math.MaxUint64}
 	done, err := s.Import(t.Context(), from)
 	if must(t, err); !slices.Equal(done.Missing, missing) {
 		t.Fatalf("it lacks %v, not %v: %v", done.Missing, missing, done.Faults)
@@ -251,7 +253,7 @@ func TestOnlyATrustedSourceOfAnEarlierProtocolPassesLostBlocksBySeals(t *testing
 func TestAnImportRefusesAnotherNetworksFolder(t *testing.T) {
 	own, _ := twins(ledger.LatestProtocol)
 	store := holding(t, told().written(t), "/own", own, own.Blocks[99:])
-	if _, err := store.Import(t.Context(), Import{Roster: own.State.Roster(), Folders: []string{dir}}); !errors.Is(err, ErrMisplaced) {
+	if _, err := store.Import(t.Context(), Import{State: own.State, Trust: own.Network.Trust(), Folders: []string{dir}}); !errors.Is(err, ErrMisplaced) {
 		t.Errorf("it gave %v", err)
 	}
 }

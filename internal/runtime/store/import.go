@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -20,17 +21,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Donor is somewhere to take old blocks from. Nothing of it is believed.
+// Donor is somewhere to take blocks from. Nothing of it is believed.
 type Donor struct {
 	Name string
-	// Block is asked for heights in descending order. Its error wraps catchup.ErrGone or catchup.ErrFuture if it does not have one.
+	// Block is asked for heights in any order. Its error wraps catchup.ErrGone or catchup.ErrFuture if it does not have one.
 	Block func(height uint64) (*proof.Block, error)
 }
 
-// Import says what to fill a store's holes from.
+// Import says what to fill a store's holes and extend its log from.
 type Import struct {
-	// Roster is the one in force after the loaded state.
-	Roster  *ledger.Roster
+	// State is the one that Load returned. The import takes it further.
+	State *chain.State
+	// Trust is what the validator's anchors and its log give.
+	Trust   proof.Trust
 	Scheme  keys.Scheme
 	Heights catchup.Span
 	// Folders are other validators'. They are only read, and give whole blocks, shares and hashes.
@@ -44,31 +47,52 @@ type Import struct {
 // Imported is what came of an Import.
 type Imported struct {
 	Blocks uint64
+	// Height is that of the last block afterwards.
+	Height uint64
 	// Missing are the holes that are left among the heights.
 	Missing []catchup.Span
 	// Faults has the first reason, for each donor, why it could not give one of those that it may have.
 	Faults []error
 }
 
-// Import fills holes with the blocks that hashes tie to the head. Call it after Load.
+// Import fills holes with the blocks that hashes tie to the head, and then extends the log. Call it after Load.
 func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
-	im := &importer{Store: s, from: from, faults: map[string]error{}, astray: map[string]bool{}}
+	im := &importer{Store: s, from: from, began: time.Now(), ordered: from.State.Roster(), faults: map[string]error{}, astray: map[string]bool{}}
 	defer im.close()
 	if err := im.openFolders(); err != nil {
 		return Imported{}, err
 	}
-	var err error
-	for _, hole := range slices.Backward(catchup.Within(from.Heights, s.Holes())) {
-		err = cmp.Or(err, im.fill(ctx, hole))
+	err := im.fillAll(ctx)
+	if err == nil {
+		err = im.extend(ctx)
 	}
-	err = cmp.Or(err, im.keep(), s.Flush(), s.fail(s.tree.sync()))
-	im.done.Missing = catchup.Within(from.Heights, s.Holes())
+	err = cmp.Or(err, s.Flush(), s.fail(s.tree.sync()))
+	im.done.Height, im.done.Missing = s.Height(), catchup.Within(from.Heights, s.Holes())
 	return im.done, err
+}
+
+// fillAll goes over the holes again whenever that has taught it a roster, since damage may have set the state back to before some.
+func (im *importer) fillAll(ctx context.Context) (err error) {
+	for {
+		logged, ordered := im.from.State.Roster(), im.ordered
+		for _, hole := range slices.Backward(catchup.Within(im.from.Heights, im.Holes())) {
+			err = cmp.Or(err, im.fill(ctx, hole))
+		}
+		if err := cmp.Or(err, im.keep()); err != nil {
+			return err
+		}
+		if err := im.replay(im.from.State); err != nil || im.from.State.Roster().Hash == logged.Hash && im.ordered == ordered {
+			return err
+		}
+		im.faults, im.done.Faults = map[string]error{}, nil
+	}
 }
 
 type importer struct {
 	*Store
 	from    Import
+	began   time.Time      // by which seals are judged, however long the import takes
+	ordered *ledger.Roster // of the latest restart order that a block has shown, or an earlier one
 	folders []*Store
 	faults  map[string]error
 	astray  map[string]bool // donors that are not trusted, since they contradict the blocks that are held
@@ -108,7 +132,7 @@ func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err err
 func (im *importer) openFolders() error {
 	disks, sources := []shares.Disk{im.Store}, []hashtree.Source{im.ownHashes()}
 	for _, path := range im.from.Folders {
-		other, err := im.inspect(path, im.from.Roster)
+		other, err := im.inspect(path, im.from.Trust.Roster)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -121,7 +145,7 @@ func (im *importer) openFolders() error {
 			return b, err
 		}})
 	}
-	if code, ok := shares.CodeOf(im.from.Roster.Genesis); ok {
+	if code, ok := shares.CodeOf(im.from.Trust.Roster.Genesis); ok {
 		for i, other := range im.folders {
 			im.from.Donors = append(im.from.Donors, Donor{"the shares of " + im.from.Folders[i], code.NewSalvage(other, disks).Block})
 		}
@@ -148,11 +172,11 @@ func (im *importer) fill(ctx context.Context, hole catchup.Span) error {
 		if err := cmp.Or(ctx.Err(), im.Err()); err != nil {
 			return err
 		}
-		b := im.find(height, above)
-		if above = nil; b == nil {
+		var b *proof.Block
+		if b, above = im.find(height, above); b == nil {
 			continue
 		}
-		above, im.batch, im.bytes = &b.Header, append(im.batch, b), im.bytes+catchup.BlockSize(b)
+		im.batch, im.bytes = append(im.batch, b), im.bytes+catchup.BlockSize(b)
 		if im.bytes >= syncBytes {
 			if err := im.keep(); err != nil {
 				return err
@@ -168,8 +192,8 @@ func (im *importer) keep() error {
 	return cmp.Or(im.fail(im.protocol.keeping(k)), im.write(k))
 }
 
-// find returns the true block at a height, or nil. Above is the next header, or nil if that is not at hand.
-func (im *importer) find(height uint64, above *proof.Header) *proof.Block {
+// find returns the true block at a height, or nil. It may find the true header even so. Above is the next header, or nil if that is not at hand.
+func (im *importer) find(height uint64, above *proof.Header) (_ *proof.Block, header *proof.Header) {
 	failures := make([]error, len(im.from.Donors))
 	for i, donor := range im.from.Donors {
 		b, err := donor.Block(height)
@@ -177,21 +201,34 @@ func (im *importer) find(height uint64, above *proof.Header) *proof.Block {
 			err = im.admit(donor, height, b, above)
 		}
 		if failures[i] = err; err == nil {
-			return b
+			return b, &b.Header
+		} else if errors.Is(err, errUnknownRoster) {
+			header = &b.Header
 		}
 	}
+	im.blameAll(height, failures)
+	return nil, header
+}
+
+// blameAll takes each donor's reason for not giving a block.
+func (im *importer) blameAll(height uint64, failures []error) {
 	for i, donor := range im.from.Donors {
-		if undecided(failures[i]) && im.faults[donor.Name] == nil {
-			im.faults[donor.Name] = failures[i]
-			im.done.Faults = append(im.done.Faults, fmt.Errorf("%s: block %d: %w", donor.Name, height, failures[i]))
-		}
+		im.blame(donor.Name, height, failures[i])
 	}
-	return nil
+}
+
+func (im *importer) blame(donor string, height uint64, failure error) {
+	if undecided(failure) && im.faults[donor] == nil {
+		im.faults[donor] = failure
+		im.done.Faults = append(im.done.Faults, fmt.Errorf("%s: block %d: %w", donor, height, failure))
+	}
 }
 
 var (
 	errOtherLog = errors.New("it is not the block that this validator's log has there")
 	errUnproved = errors.New("no hash leads to it from this validator's log, since later blocks are missing")
+	// errUnknownRoster is for a true header only.
+	errUnknownRoster = errors.New("this validator does not know the roster that sealed it, so give it a recent anchor with `tidewater anchor`")
 )
 
 func (im *importer) admit(donor Donor, height uint64, b *proof.Block, above *proof.Header) error {
@@ -209,11 +246,34 @@ func (im *importer) admit(donor Donor, height uint64, b *proof.Block, above *pro
 	if b.Header.Hash() != want {
 		return errOtherLog
 	}
-	sealer := chain.RosterOf(im.from.Roster, &b.Header)
+	sealer := im.sealerOf(b)
+	if sealer == nil { // only the roster shows whether the block must have an Order
+		return errUnknownRoster
+	}
 	if err := cmp.Or(b.Check(), b.CheckOrder(sealer)); err != nil || b.Votes().Hash() == votes {
 		return err
 	}
 	return b.Verify(im.from.Scheme, sealer)
+}
+
+// sealerOf returns the roster that a true header names, or nil. It learns that of a restart order from the order's first block.
+func (im *importer) sealerOf(b *proof.Block) *ledger.Roster {
+	if sealer := im.known(b.Header.Roster); sealer != nil || len(b.Order) == 0 {
+		return sealer
+	}
+	sealer := im.known(b.Order[0].Previous)
+	for i := 0; i < len(b.Order) && sealer != nil; i++ {
+		sealer, _ = sealer.Amend(im.from.Scheme, b.Order[i]) // nil if it is false
+	}
+	if sealer == nil || sealer.Hash != b.Header.Roster {
+		return nil
+	}
+	im.ordered = sealer
+	return sealer
+}
+
+func (im *importer) known(roster canon.Hash) *ledger.Roster {
+	return cmp.Or(im.from.State.Roster().Former(roster), im.from.Trust.Roster.Former(roster), im.ordered.Former(roster))
 }
 
 // trust decides on a block that no hash leads to. The donor's blocks below it will follow by their hashes, so it first
@@ -221,10 +281,10 @@ func (im *importer) admit(donor Donor, height uint64, b *proof.Block, above *pro
 func (im *importer) trust(donor Donor, height uint64, b *proof.Block) error {
 	if !im.from.Trusted || b.Header.Version >= ledger.Protocol6 {
 		return errUnproved
-	} else if _, givenUp := b.Header.GivenUp(im.from.Roster); givenUp || b.Header.Height != height || im.astray[donor.Name] {
+	} else if _, givenUp := b.Header.GivenUp(im.from.Trust.Roster); givenUp || b.Header.Height != height || im.astray[donor.Name] {
 		return errOtherLog
 	}
-	if err := b.Verify(im.from.Scheme, chain.RosterOf(im.from.Roster, &b.Header)); err != nil {
+	if err := b.Verify(im.from.Scheme, cmp.Or(im.known(b.Header.Roster), im.from.Trust.Roster)); err != nil {
 		return err
 	}
 	hole, lowest := catchup.Span{First: height, Last: height}, b

@@ -198,7 +198,7 @@ func (s *Store) replay(state *chain.State) error {
 }
 
 // ahead yields a span's blocks up to the first hole. It reads the next few on other cores, and there
-// checks their signatures too unless network is zero. It is for Load alone.
+// checks their signatures too unless network is zero. It is for Load and Import alone.
 func (s *Store) ahead(span catchup.Span, network canon.Hash) iter.Seq[*proof.Block] {
 	return func(yield func(*proof.Block) bool) {
 		var reading []chan *proof.Block

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -67,8 +68,8 @@ func TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour(t *testing.T) {
 			t.Errorf("%s gives %+v", wrong, result)
 		}
 	}
-	if empty := c.importing(0, "--set", "data_dir="+t.TempDir(), disks[0]); empty.Code == 0 || !strings.Contains(empty.Stderr, "once it has caught up") {
-		t.Errorf("an empty validator gives %+v", empty)
+	if empty := c.importing(0, "--set", "data_dir="+t.TempDir(), "--set", "roster_file="+filepath.Join(t.TempDir(), "roster"), stayers[0].DataDir); empty.Code == 0 || !strings.Contains(empty.Stderr, "once it has caught up") {
+		t.Errorf("an empty validator and a pruned folder give %+v", empty)
 	}
 	seals, err := os.ReadFile(c.path("log.raw.seals"))
 	check(t, cmp.Or(err, os.Link(c.path("log.raw"), c.path("cut.raw")), os.WriteFile(c.path("cut.raw.seals"), seals[:4+binary.BigEndian.Uint32(seals)+9], 0o600)))
@@ -118,4 +119,43 @@ func TestSharesOnTwelveOldDisksRefillAFleet(t *testing.T) {
 	c.Wipe(&c.Validators[0].Process)
 	c.Run("audit", "--validator", "9").Must(t)
 	c.verifyReceipt(paid.Position)
+}
+
+// Only an auditor's export is left.
+func TestAFleetThatHasLostEveryDiskComesBackFromOneExport(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "100", "--epoch", "2s", "--checkpoint-epochs", "1")
+	c, l, all := &changer{Network: n, t: t, dir: t.TempDir()}, startLoad(t, n), processesOf(n.Validators)
+	l.awaitProgress()
+	early := l.position()
+	c.enact(c.approve("quota", "--quota", "0=new_accounts:500"), func() {})
+	l.awaitProgress()
+	l.stopped.Store(true)
+	l.senders.Wait()
+	gateways := []*devnet.Process{&n.Gateways[0].Process, &n.Gateways[1].Process}
+	var exported struct{ Height uint64 }
+	n.Run("audit", "--raw", c.path("log.raw"), "--json").Must(t).JSON(t, &exported)
+	n.Wipe(append(gateways, all...)...)
+
+	if done := c.imports(0, c.path("log.raw")); done != (imported{Imported: exported.Height}) {
+		t.Fatalf("an export of %d blocks gives %+v", exported.Height, done)
+	}
+	n.Restart(all...)
+	c.awaitLevel(n.Validators)
+	for id := range n.Validators {
+		if c.standing(id).Voting {
+			t.Errorf("validator %d votes without an order", id)
+		}
+	}
+	file := c.order("restart")
+	for _, p := range all {
+		p.Command = append(p.Command, "--restart", file)
+	}
+	n.Restart(all...)
+	n.Restart(gateways...)
+	l.stopped.Store(false)
+	l.start().awaitProgress()
+	c.awaitAll(n.Validators, "be complete", isComplete)
+	c.verifyReceipt(early)
+	l.finish(0, 3)
 }
