@@ -22,7 +22,7 @@ Date: 2027-01-09. Commit: e57f5f53. Status: current.
 Now a block is taken only if the roster that its header names is known: from the state, the anchors, or an `Order` that hashes to it. The import replays what it has filled, and goes over the holes again while that teaches it a roster.
 The cost is that blocks of an unknown roster above a lost one need a recent anchor.
 
-**A wrong guess.** The first draft of the test on real processes expected an export to reach the validators' height. It had 81 of over 84 blocks, since an audit stops at a position, and the later blocks were empty.
+**A wrong guess.** The first draft of the test on real processes expected an export to reach the validators' height. It had 81 of over 84 blocks, since a finished audit cuts its export after the last entry, and the later blocks were empty. The test now compares positions.
 A gateway that has seen such blocks must start on an empty folder, though it has lost no payment.
 
 **One check has changed.** `TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour` required an empty validator to refuse a whole folder. It now requires that for a pruned one.

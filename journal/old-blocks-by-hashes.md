@@ -1,6 +1,6 @@
 # Old blocks are proved by a tree of hashes, whoever has them
 
-Date: 2027-01-09. Commit: 59979847. Status: current. [A later entry](importing-above-the-head.md) takes `node import` above the head.
+Date: 2027-01-09. Commit: 59979847. Status: current.
 
 **The problem.** A header's `history` commits to all earlier ones, but the nodes of that tree lived only in the blocks, and went with them. Four known bugs had that cause, and three had tests that were expected to fail.
 
@@ -22,6 +22,8 @@ The file is synced only before blocks are deleted, after the hashes of just thos
 | **All nodes, at 64 bytes a block** | At most 110 MB a day, at 20 blocks a second. What is known of the tree can have any shape |
 | A root for the headers of protocol 3, in an amendment | Not built. It needs a second tree, a command that reads the whole old log, and approvers who check that. The log itself could not |
 | A removed validator that goes on serving | Not built. The mesh would have to admit retired keys, and `node import` gives the same blocks |
+
+[A later entry](importing-above-the-head.md) takes `node import` above the head, and to an empty validator.
 
 **105 is mended differently than its test asked.** The log still takes the removal of 12 of 16, since no block says who holds what. But that now loses nothing while one disk or export is left.
 

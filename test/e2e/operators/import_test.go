@@ -133,18 +133,18 @@ func TestAFleetThatHasLostEveryDiskComesBackFromOneExport(t *testing.T) {
 	l.stopped.Store(true)
 	l.senders.Wait()
 	gateways := []*devnet.Process{&n.Gateways[0].Process, &n.Gateways[1].Process}
-	var exported struct{ Height uint64 }
+	var exported struct{ Position uint64 }
 	n.Run("audit", "--raw", c.path("log.raw"), "--json").Must(t).JSON(t, &exported)
 	n.Wipe(append(gateways, all...)...)
 
-	if done := c.imports(0, c.path("log.raw")); done != (imported{Imported: exported.Height}) {
-		t.Fatalf("an export of %d blocks gives %+v", exported.Height, done)
+	if done := c.imports(0, c.path("log.raw")); done.Imported == 0 || done.Missing > 0 {
+		t.Fatalf("the export gives %+v", done)
 	}
 	n.Restart(all...)
 	c.awaitLevel(n.Validators)
 	for id := range n.Validators {
-		if c.standing(id).Voting {
-			t.Errorf("validator %d votes without an order", id)
+		if s := c.standing(id); s.Voting || s.Position != exported.Position {
+			t.Errorf("after an export up to position %d, and without an order, validator %d says %+v", exported.Position, id, s)
 		}
 	}
 	file := c.order("restart")
@@ -158,4 +158,13 @@ func TestAFleetThatHasLostEveryDiskComesBackFromOneExport(t *testing.T) {
 	c.awaitAll(n.Validators, "be complete", isComplete)
 	c.verifyReceipt(early)
 	l.finish(0, 3)
+
+	t.Log("An export that crosses the order fills an empty validator too.")
+	n.Run("audit", "--raw", c.path("later.raw")).Must(t)
+	n.Wipe(all[2])
+	if done := c.imports(2, c.path("later.raw")); done.Imported == 0 || done.Missing > 0 {
+		t.Errorf("it gives %+v", done)
+	}
+	n.Restart(all[2])
+	c.awaitAll(n.Validators, "be complete", isComplete)
 }
