@@ -20,13 +20,9 @@ type Revocations interface {
 // After an error it may yet take effect, and can be repeated.
 func (c *Client) Revoke(ctx context.Context, users ...ledger.User) (position uint64, err error) {
 	const pollEvery = 10 * time.Millisecond
-	now, known := c.LogTime()
-	if !known {
-		now = time.Now()
-	}
 	entries := make([]ledger.Entry, len(users))
 	for i, user := range users {
-		entries[i] = ledger.Revocation(now, user)
+		entries[i] = ledger.Revocation(c.options.Processor, c.ownKey(), user)
 	}
 	results, err := c.Commit(ctx, entries...)
 	for _, result := range results {

@@ -492,7 +492,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [False returns held up all of a payee's events](bug-291-false-returns-hold-up-events.md)
 - [301: long lists got 414 behind nginx](bug-301-long-lists-behind-nginx.md)
 - [A waiting transfer was logged after its token was revoked](bug-304-transfer-outlives-its-token.md)
-- [A token's revocation has a position in the log](revocations-in-the-log.md): a claim names the token, and the next generation puts it in force.
+- [A token's revocation has a position in the log](revocations-in-the-log.md): an entry names the token, and the next generation puts it in force.
+- [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.
 - [A test of ambiguous rows, webhooks' cursors and revocation](testing-files-webhooks-and-revocation.md): a token could block its own revocation, and a repeat could revoke another.
 - [405: a command that could not print hid the key that it had paid](bug-405-a-failed-print-hid-the-key.md)
 - [A gateway of e0575b3 pays what a newer one has rejected](bug-414-older-gateway-pays-a-rejected-payment.md)

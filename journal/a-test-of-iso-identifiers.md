@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 48b753d. Status: current.
 
+[Keys that callers cannot take](keys-that-callers-cannot-take.md) supersedes what it says of a deposit's key.
+
 A model that had not written the code tested the one verdict of an identifier, and the taggers that outlive a key.
 
 **Method.** Four validators, the authority's gateway, and two gateways for each of two banks ran as real processes. The payer's differed in their directories, and each bank's in their horizons.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: fd09f78. Status: current.
 
+[Keys that callers cannot take](keys-that-callers-cannot-take.md) supersedes what it says of a revocation's key and of `--confirm`.
+
 A model that had written none of them tested them on real processes: four validators, and up to four gateways of one processor.
 
 ## What was wrong

@@ -3,26 +3,29 @@ package ledger
 import (
 	"encoding/hex"
 	"errors"
-	"time"
+	"strings"
 )
 
 // User names someone who submits through a processor's writers, such as the holder of a gateway's token. Zero is nobody.
 type User [6]byte
 
-// revocationMark follows the date in a revocation's key, and has the version and variant of a dated key.
-var revocationMark = [4]byte{0x7e, 0x70, 0xbe, 0xed}
+// revocationPrefix comes before the user in a revocation's reference.
+const revocationPrefix = "revokes "
 
-// Revocation returns the entry that tells a processor's writers to bundle nothing more of a user. To the log it is a claim like any
-// other. It is known by its key's form, and not by one fixed key, since a writer with a horizon takes only keys of a recent date.
-func Revocation(made time.Time, of User) Entry {
-	var rest [16]byte
-	copy(rest[6+copy(rest[6:], revocationMark[:]):], of[:])
-	return Entry{Kind: Claim, Key: DatedKey(made, rest)}
+// Revocation returns the entry that tells a processor's writers to bundle nothing more of a user. To the log it is an attest like any
+// other, but no caller of a gateway can give one a reference. The key means nothing, and should be one that nobody can foresee.
+func Revocation(p ProcessorID, key Key, of User) Entry {
+	return Entry{Kind: Attest, Key: key, From: Account{Processor: p}, Reference: revocationPrefix + of.String()}
 }
 
-// Revokes returns the user whom a claim under the key revokes, unless it is linked. Any other entry under it revokes nobody.
-func (k Key) Revokes() (_ User, marked bool) {
-	return User(k[10:]), [4]byte(k[6:10]) == revocationMark
+// Revokes returns the user whom the entry revokes, whatever its outcome.
+func (e *Entry) Revokes() (_ User, revokes bool) {
+	if e.Kind != Attest {
+		return User{}, false
+	}
+	id, marked := strings.CutPrefix(e.Reference, revocationPrefix)
+	user, err := ParseUser(id)
+	return user, marked && err == nil
 }
 
 func (u User) String() string { return hex.EncodeToString(u[:]) }

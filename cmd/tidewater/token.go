@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,8 +64,8 @@ type tokenRevokeCommand struct {
 	tokenFileFlag
 	// This tells when the revocation is in force, and reaches a gateway that does not see the file. It is off since it needs a running
 	// gateway and a second token. Turn it on for a token that may be stolen. See journal/revocations-in-the-log.md.
-	Confirm   bool               `help:"Also tell a gateway, with another token that may administer, and wait for the revocation's position in the log."`
-	Processor ledger.ProcessorID `help:"Whose gateway that is, in a local network."`
+	Confirm   bool                `help:"Also tell a gateway, with another token that may administer, and wait for the revocation's position in the log."`
+	Processor *ledger.ProcessorID `help:"Whose token it is. Give it if that gateway does not know the token, or to choose one in a local network."`
 	gatewayFlags
 }
 
@@ -89,13 +90,14 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, out *output) error {
 
 // confirm begins with the last token of that name, which is the likeliest to have been in use.
 func (c *tokenRevokeCommand) confirm(ctx context.Context, ids []ledger.User) (position uint64, _ error) {
-	caller, err := c.caller(c.Processor, false)
+	caller, err := c.caller(*cmp.Or(c.Processor, new(ledger.ProcessorID)), false)
 	if err != nil {
 		return 0, err
 	}
 	for _, id := range slices.Backward(ids) {
 		var answer api.Revoked
-		if err := caller.Post(ctx, api.RevocationsPath+"?wait="+c.Wait.String(), api.Revocation{TokenID: id.String()}, &answer); err != nil {
+		request := api.Revocation{TokenID: id.String(), Processor: c.Processor}
+		if err := caller.Post(ctx, api.RevocationsPath+"?wait="+c.Wait.String(), request, &answer); err != nil {
 			return 0, err
 		}
 		position = max(position, answer.Position)

@@ -420,12 +420,12 @@ class Judge:
         rejectable = self.identifiers()
         answered = {(x["reference"], x["action"]) for x in self.lines["iso-answer"]}
         rotations = {(x["p"], number(json.loads(x["body"])["key"])) for x in self.lines["sent"] if x["path"] == "/v1/rotations"}
-        revocations = tuple("-7e70-beed-" + x["id"] for x in self.lines["revocation"])
+        revocations = {"revokes " + x["id"] for x in self.lines["revocation"]}
         proofs = Counter((c["p"], c["path"].split("/")[3]) for c in self.calls if c["path"].endswith("/proof"))
         keys, amendments, claims, due = {key for key, _ in sent}, Counter(x.get("entry", "amend") for x in self.lines["amendment"]), [], 0
         marked: set[tuple[str, ...]] = set()
         senders = {x["p"] for x in self.lines["sent"] if x["path"].startswith("/v1/iso20022/messages")}
-        deposits: Counter[int] = Counter()
+        deposits: Counter[tuple[int, bool]] = Counter()
         rekeyed, amended = 0, False
 
         def takes_mark(e: dict[str, str]) -> bool:
@@ -436,7 +436,7 @@ class Judge:
             return first
         for e in self.log:
             kind, p, key = e["kind"], e["processor"], number(e["key"])
-            if kind in ("generation", "lapse") or kind == "claim" and not e["linked"] and e["key"].endswith(revocations):
+            if kind in ("generation", "lapse") or kind == "attest" and e["reference"] in revocations:
                 continue
             if kind == "claim":
                 claims.append(e)
@@ -449,9 +449,10 @@ class Judge:
                 due += rejectable[p].pop(name, 0)
             elif kind == "transfer" and e["from"] == TREASURY and e["reference"].startswith("taggers for "):  # after a key is replaced
                 ok = amended and e["amount"] == "0" and e["to"].endswith(":0")
-            elif kind == "attest" and e["reference"]:  # a tagger's deposit, once for each pair of memo keys
-                deposits[p] += 1
-                ok = p in senders and deposits[p] <= (1 + rekeyed) ** 2 and len(e["reference"]) == 64
+            elif kind == "attest" and e["reference"]:  # a tagger's deposit and its sign, once for each pair of memo keys
+                sign = e["reference"] == "a tagger is deposited"
+                deposits[p, sign] += 1
+                ok = p in senders and deposits[p, sign] <= (1 + rekeyed) ** 2 and (sign or len(e["reference"]) == 64)
             elif kind == "transfer" and e["returns"]:
                 names = returns[p, int(e["amount"]), (self.entry(int(e["returns"])) or e)["reference"] or self.held_as(int(e["returns"]))]
                 ok = names and names.pop()

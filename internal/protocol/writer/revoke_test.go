@@ -15,6 +15,10 @@ var thief = ledger.User{1, 2, 3, 4, 5, 6}
 // firstStolen is the amount of each payment of the thief's, and the first one's key.
 const firstStolen = 1000
 
+func revocation() ledger.Entry {
+	return ledger.Revocation(pay(1, 1).From.Processor, ledger.Key{0xff}, thief)
+}
+
 // serveThief returns a way to submit for the thief, whose entries are withdrawn as a client does it.
 func (u *user) serveThief() (submit func(...ledger.Entry)) {
 	requests := map[uint64]bool{}
@@ -33,7 +37,7 @@ func (u *user) serveThief() (submit func(...ledger.Entry)) {
 // revoke does what a client does, with a step of the world's for each call of meanwhile.
 func (u *user) revoke(meanwhile func()) (position uint64) {
 	w := u.world
-	result := u.submit(ledger.Revocation(w.now, thief))
+	result := u.submit(revocation())
 	w.until("the revocation is logged", func() bool { meanwhile(); return result[0].Status == Committed })
 	ended := u.Progress().Generation
 	u.EndGeneration()
@@ -127,7 +131,7 @@ func TestAWriterThatLearnsARevocationWithItsOwnSwapSendsNothingOfThatUser(t *tes
 			}
 		}
 	}
-	revoked := u.submit(ledger.Revocation(w.now, thief))
+	revoked := u.submit(revocation())
 	w.until("the revocation is logged", func() bool { delay(); return revoked[0].Status == Committed })
 	stolen := payments(firstStolen, 10_000) // a full bundle is cut at once
 	for i := range stolen {
@@ -144,12 +148,13 @@ func TestAWriterThatLearnsARevocationWithItsOwnSwapSendsNothingOfThatUser(t *tes
 	}
 }
 
-func TestOnlyAnUnlinkedClaimRevokes(t *testing.T) {
+func TestOnlyAnAttestRevokes(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	u := w.start()
-	transfer, linked := pay(1, 1), ledger.Revocation(w.now, thief)
-	transfer.Key, linked.Linked = ledger.Revocation(w.now.Add(-time.Second), thief).Key, true
-	if u.commit(transfer, linked, pay(2, 1)); len(u.revoked) > 0 {
+	transfer, freeze, bare := pay(1, 1), revocation(), revocation()
+	transfer.Reference, freeze.Kind = revocation().Reference, ledger.Freeze
+	bare.Key, bare.Reference = ledger.Key{0xfe}, thief.String()
+	if u.commit(transfer, freeze, bare, ledger.Entry{Kind: ledger.Claim, Key: ledger.Key{0xfd}}); len(u.revoked) > 0 {
 		t.Errorf("%v is revoked", u.revoked)
 	}
 }

@@ -14,9 +14,12 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client/keyfile"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // loseAll starts processor 0's only gateway again with an empty folder, and a key that an amendment has given it.
@@ -135,4 +138,32 @@ func TestATaggerThatIsDepositedAfterItsKeyIsReplacedStopsNoGateway(t *testing.T)
 	second := callerOf(b.another(t, g, "--key-file", key, "--standby"))
 	awaitPath(t, second, "/readyz")
 	want(t, "its copy at a gateway with only the new key", b.send(t, second, file).statuses(), "ACSC ACSC")
+}
+
+// A caller can foresee only the key of a deposit's sign. Processor 0's first key then names a message, and its second none.
+func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	memoKey := func(file string) []byte {
+		key, err := keyfile.Load(file)
+		must(t, err)
+		all, err := keys.MemoKeysOf(key)
+		must(t, err)
+		return new(all[0].Public())[:]
+	}
+	takeSign := func(keyFile string) api.Status {
+		payment := transfer(0, "0:3", "1:3", 1)
+		payment.Key = iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", memoKey(keyFile), memoKey(b.Dir.ProcessorKey(ledger.Authority))))
+		return pay(t, b.payer, payment)[0].Status
+	}
+	file := sample(t, "pain.001")
+	want(t, "the first taken key", takeSign(b.Dir.ProcessorKey(0)), api.Committed)
+	want(t, "the first message", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+	b.loseAll(t)
+	keyFile := func() string { return b.Gateways[0].Command[len(b.Gateways[0].Command)-1] }
+	want(t, "the second taken key", takeSign(keyFile()), api.Committed)
+	b.loseAll(t)
+	want(t, "a copy after both losses", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+	want(t, "a new message", b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "NEW", "0:85", "0:10")).statuses(), "ACSC ACSC")
+	want(t, "a payment under the key of a logged sign", takeSign(keyFile()), api.Conflict)
 }

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
@@ -133,20 +132,47 @@ func TestARevocationHoldsFromItsPositionAtEveryGateway(t *testing.T) {
 	}
 }
 
-func TestATokenCannotTakeTheKeysOfItsRevocation(t *testing.T) {
+// The thief logs what is most like a revocation, of itself and of the token that will revoke it.
+func TestATokenCanNeitherBlockNorForgeARevocation(t *testing.T) {
 	t.Parallel()
 	s := steal(t)
 	first := &s.Gateways[0]
+	stale := s.another(t, first, "--token-file", s.stale, "--standby")
+	awaitPath(t, callerOf(stale), "/readyz")
 	e2e.Eventually(t, "the token", func() bool { return s.spend(first, "2m") == nil })
-	hash := sha256.Sum256([]byte(s.token))
-	for id, kept := range map[ledger.User]bool{ledger.User(hash[:]): true, {1, 2, 3}: false} {
+	for _, token := range []string{s.token, first.Token} {
+		hash := sha256.Sum256([]byte(token))
 		payment := transfer(0, "0:66", "1:1", 1)
-		payment.Key = ledger.Revocation(time.Now(), id).Key
-		thief := &api.Caller{URL: first.URL, Token: s.token}
-		err := thief.Post(t.Context(), "/v1/transfers", api.Transfers{Transfers: []api.Transfer{payment}}, new(api.Results))
-		if problem, refused := errors.AsType[*api.Problem](err); kept && (!refused || problem.Code != api.InvalidParameter) || !kept && err != nil {
-			t.Errorf("the key %s gives %v", payment.Key, err)
+		payment.Key, payment.Reference = client.NewKey(), ledger.Revocation(0, ledger.Key{}, ledger.User(hash[:])).Reference
+		pay(t, &api.Caller{URL: first.URL, Token: s.token}, payment)
+	}
+	must(t, s.spend(first, "2m"))
+	var revoked api.Revoked
+	s.confirm(first, "2m").Must(t).JSON(t, &revoked)
+	s.awaitRefusal(stale)
+	s.checkNothingAfter(revoked.Position, first, stale)
+}
+
+func TestOnlyItsOwnProcessorConfirmsARevocation(t *testing.T) {
+	t.Parallel()
+	s := steal(t)
+	first, foreign := &s.Gateways[0], &s.Gateways[1]
+	text, err := os.ReadFile(s.stale)
+	must(t, err)
+	without, _, _ := strings.Cut(string(text), "\nstolen")
+	unaware := s.another(t, first, "--token-file", fileWith(t, without+"\n"), "--standby")
+	awaitPath(t, callerOf(unaware), "/readyz")
+	at := func(g *devnet.Gateway, flags ...string) e2e.Result {
+		return s.revoke(append(flags, "--confirm", "--url", g.URL, "--token", g.Token, "--wait=2m")...)
+	}
+	for _, r := range []e2e.Result{at(foreign), at(foreign, "--processor=0")} {
+		if r.Code != 1 || strings.Contains(r.Stdout, "position") || !strings.Contains(r.Stderr, "this gateway is processor 1's") {
+			t.Errorf("another processor's gateway gives %+v", r)
 		}
+	}
+	var revoked api.Revoked
+	if at(unaware, "--processor=0").Must(t).JSON(t, &revoked); revoked.Position == 0 {
+		t.Error("a gateway that does not know the token gives no position")
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/currency"
+
 	"github.com/tidewater-ledger/tidewater/internal/runtime/sheet"
 )
 
@@ -14,15 +16,32 @@ import (
 
 var amountColumn = slices.Index(columns, "amount")
 
+// wholePart is an amount up to its comma.
+const wholePart = `^\p{Sc}?\pZ*(?:\d+|\d{1,3}(?:[.'\pZ]\d{3})+),`
+
+// anyDigits compiles a pattern whose digits may be of any script.
+func anyDigits(pattern string) *regexp.Regexp {
+	return regexp.MustCompile(strings.ReplaceAll(pattern, `\d`, `\p{Nd}`))
+}
+
 var (
-	number = regexp.MustCompile(`^\p{Sc}?\pZ*(\d+|\d{1,3}([.'\pZ]\d{3})+),` +
-		`(\d{1,3}(\.\d*)?[^\d\pZ]*([\pZ\t;]|$)|\d{3}\.\d\d[^\d.]|[\p{Pd}=]+([\pZ\t;]|$))`)
-	noMoney = regexp.MustCompile(`^\d+,\d+(%|(st|nd|rd|th)\b)`)
+	number = anyDigits(wholePart +
+		`(\d{1,3}(\.\d*)?([^\d\pZ]*([\pZ\t;]|$)|\p{Sc})|\d{3}\.\d\d[^\d.]|[\p{Pd}=]+([\pZ\t;]|$))`)
+	withCode = anyDigits(wholePart + `\d{1,3}([A-Za-z]{3})\b`)
+	noMoney  = anyDigits(`^\d+,\d+(%|(st|nd|rd|th)\b)`)
 )
 
 // isWritten reports whether a text is an amount as people write it, with a comma before its decimals or its last three digits. Any
-// unit and words may follow, as in 12,50 net pay. A date, a UUID, a percentage or an ordinal is not the end of an amount.
-func isWritten(text string) bool { return number.MatchString(text) && !noMoney.MatchString(text) }
+// unit and words may follow, as in 12,50 net pay, and anything after a currency. A date, a UUID, a percentage or an ordinal is not
+// the end of an amount.
+func isWritten(text string) bool {
+	if match := withCode.FindStringSubmatch(text); match != nil {
+		if _, err := currency.ParseISO(match[1]); err == nil {
+			return true
+		}
+	}
+	return number.MatchString(text) && !noMoney.MatchString(text)
+}
 
 // isDigits reports whether a text has digits on both sides of any comma, and nothing else.
 func isDigits(text string) bool {

@@ -77,6 +77,7 @@ func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
 	for _, reference := range []string{
 		"", "INV-1001", "invoice 17", "2027-03 rent", "01/2027", "09.01.2027", "13th month salary", "10% bonus", "RF18539007547034",
 		"12ab34cd-0000-4000-8000-000000000001", `"Wages, 2"`, "#101", "-bonus", "1001A",
+		"09JAN2027", "09JAN-2027", "12CAD456-0000-4000-8000-000000000001", "7-11", "２０２７年1月",
 	} {
 		for _, layout := range []string{
 			"key,from,to,amount,reference\n1,0:1,1:2,950,%s\n", "key,from,to,amount,reference\n1,0:1,1:2,950,%s\n2,0:1,1:2,5\n",
@@ -120,7 +121,9 @@ func TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons(t *testing.T) {
 }
 
 func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
-	for _, rest := range []string{"12,50 net pay", "12,50;INV-1001", "12,50\tINV-1001", "12,-;INV-1001", "12,="} {
+	for _, rest := range []string{
+		"12,50 net pay", "12,50;INV-1001", "12,50\tINV-1001", "12,-;INV-1001", "12,=", "12,５０", "12,٥٠", "12,50EUR/2027", "12,50€/2027",
+	} {
 		if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2," + rest + "\n"); err == nil {
 			t.Errorf("%q pays %v", rest, got)
 		}

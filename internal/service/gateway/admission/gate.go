@@ -146,8 +146,8 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 	ctx = context.WithValue(ctx, pagesKey{}, &pages{of: v.Share})
 	defer DropPage(ctx)
 	submits := r.Method == http.MethodPost && !slices.Contains(api.ListPaths, r.URL.Path)
-	ctx = context.WithValue(ctx, callerKey{}, v.caller) // before Begin, so that overtime has it too
-	r = r.WithContext(call.Begin(v.charge(ctx, submits)))
+	ctx = call.Begin(v.charge(ctx, submits))
+	r = r.WithContext(context.WithValue(ctx, callerKey{}, v.caller))
 	if submits {
 		next(w, r)
 	} else {

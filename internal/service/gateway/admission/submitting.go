@@ -26,10 +26,6 @@ func scopeOf(kind ledger.Kind) tokens.Scope {
 	return tokens.Administer
 }
 
-func namesToken(ctx context.Context, id ledger.User) bool {
-	return ctx.Value(callerKey{}).(*caller).gate.tokens.Knows(id)
-}
-
 // Submitting is the way by which entries leave a gateway. It checks that the request's token may still submit them, whichever call
 // has led to them, and puts their keys in the access log. After an error they must not be submitted.
 func Submitting(ctx context.Context, entries ...ledger.Entry) error {
@@ -41,10 +37,6 @@ func Submitting(ctx context.Context, entries ...ledger.Entry) error {
 		return errNoCaller
 	}
 	for i := range entries {
-		// By such a claim a token could revoke others. By any other entry it could take the keys that its own revocation needs.
-		if id, marked := entries[i].Key.Revokes(); marked && (entries[i].Kind == ledger.Claim || namesToken(ctx, id)) {
-			return api.Problemf(api.InvalidParameter, "the key %s has the form that is kept for revocations; use another", entries[i].Key)
-		}
 		if scope := scopeOf(entries[i].Kind); i == 0 || scope != scopeOf(entries[i-1].Kind) {
 			if p := authorize(scope); p != nil {
 				return p

@@ -1,11 +1,14 @@
 package api
 
+import "github.com/tidewater-ledger/tidewater/ledger"
+
 // RevocationsPath is the call that revokes a token in the log.
 const RevocationsPath = "/v1/revocations"
 
 // Revocation is its body.
 type Revocation struct {
-	TokenID string `json:"token_id" doc:"The first 12 hexadecimal digits of the token's SHA-256 hash, which the token file has."`
+	TokenID   string              `json:"token_id" doc:"The first 12 hexadecimal digits of the token's SHA-256 hash, which the token file has."`
+	Processor *ledger.ProcessorID `json:"processor,omitzero" doc:"Whose token it is. Without this, the gateway must know the token."`
 }
 
 // Revoked is its answer.

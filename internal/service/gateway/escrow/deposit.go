@@ -3,13 +3,18 @@ package escrow
 import (
 	"context"
 	"encoding/base64"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Deposit submits each tagger that is not deposited with the authority's present memo key. Call it before submitting anything that a
-// tagger has named. It waits for no seal, so that a stall holds up no request.
+// signReference is only for whoever reads the log.
+const signReference = "a tagger is deposited"
+
+// Deposit submits each tagger that is not known to be deposited with the authority's present memo key, and its sign. Call it before
+// submitting anything that a tagger has named. It waits for no seal, so that a stall holds up no request.
 func (s *Service) Deposit(ctx context.Context) error {
 	if s.Processor == ledger.Authority || s.Client.Roster().Protocol < ledger.FirstPayingProtocol { // nobody holds the authority's own
 		return nil
@@ -19,28 +24,39 @@ func (s *Service) Deposit(ctx context.Context) error {
 		return err
 	}
 	authority := s.Client.MemoKeys(ledger.Authority)[0]
+	held = slices.DeleteFunc(held, func(t keys.Tagger) bool {
+		_, logged := s.deposited.Load(signKey(t.Public, authority))
+		return logged
+	})
+	if len(held) == 0 {
+		return nil
+	}
+	own, err := s.Client.OwnMemoKeys()
+	if err != nil {
+		return err
+	}
+	wrappers := s.ownWrappers(own, authority)
+	if len(wrappers) == 0 { // an unsound key can hold nothing
+		return nil
+	}
 	var entries []ledger.Entry
+	attest := func(key ledger.Key, reference string) {
+		entries = append(entries, ledger.Entry{Kind: ledger.Attest, Key: key, From: ledger.Account{Processor: s.Processor}, Reference: reference})
+	}
 	for _, t := range held {
-		key := depositKey(t.Public, authority)
-		if _, logged := s.deposited.Load(key); logged {
-			continue
-		}
-		known, err := s.Client.Known(ctx, key)
-		if err != nil {
-			return err
-		} else if result, found := known[key]; found {
-			if result.Status == client.Committed {
-				s.deposited.Store(key, true)
-			}
-			continue
-		}
-		own, err := s.Client.OwnMemoKeys()
+		deposits, sign := depositKeys(t.Public, wrappers), signKey(t.Public, authority)
+		known, err := s.Client.Known(ctx, append(deposits, sign)...)
 		if err != nil {
 			return err
 		}
-		if wrapper, err := own[0].Wrapper(authority, wrapperContext(s.Network, s.Processor)); err == nil { // an unsound key can hold nothing
-			reference := base64.StdEncoding.EncodeToString(wrapper.Wrap(t))
-			entries = append(entries, ledger.Entry{Kind: ledger.Attest, Key: key, From: ledger.Account{Processor: s.Processor}, Reference: reference})
+		logged := slices.ContainsFunc(deposits, func(key ledger.Key) bool { return known[key].Position != 0 })
+		if _, found := known[deposits[0]]; !found && !logged {
+			attest(deposits[0], base64.StdEncoding.EncodeToString(wrappers[0].Wrap(t)))
+		}
+		if result, found := known[sign]; !found {
+			attest(sign, signReference)
+		} else if logged && result.Position != 0 {
+			s.deposited.Store(sign, true)
 		}
 	}
 	if len(entries) == 0 {

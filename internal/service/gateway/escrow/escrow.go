@@ -28,7 +28,7 @@ type Service struct {
 	// --forget-lost-identifiers in cmd/tidewater/gateway.go.
 	ForgetLost bool
 
-	deposited sync.Map // a set of the keys of deposits that are logged
+	deposited sync.Map // a set of the keys of signs that are logged, as their deposits are
 }
 
 // Taggers returns those of the processor's memo keys, from the present one back, and the keys whose taggers the gateway lacks.
@@ -60,9 +60,43 @@ func wrapperContext(network canon.Hash, p ledger.ProcessorID) canon.Hash {
 	return canon.Sum("tagger-wrapper", network[:], binary.BigEndian.AppendUint16(nil, uint16(p)))
 }
 
-// depositKey is the key under which a tagger is deposited with one of the authority's memo keys.
-func depositKey(tagger, authority keys.MemoPublic) ledger.Key {
-	return iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-deposit", tagger[:], authority[:]))
+// depositKeys are those of a tagger's deposit under each wrapper. No caller can foresee them, and so none can take one.
+func depositKeys(tagger keys.MemoPublic, wrappers []keys.Wrapper) (all []ledger.Key) {
+	for _, w := range wrappers {
+		all = append(all, iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-deposit", w[:], tagger[:])))
+	}
+	return all
+}
+
+// signKey is taken if a tagger may be deposited with one of the authority's memo keys. It tells a gateway without any secret to wait
+// for the release. Anyone can foresee it, so any entry under it will do, and none is read.
+func signKey(tagger, authority keys.MemoPublic) ledger.Key {
+	return iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", tagger[:], authority[:]))
+}
+
+// wrappersOf returns those that a memo key shares with others, for a processor. An unsound key has wrapped nothing, and is left out.
+func (s *Service) wrappersOf(own *keys.MemoPrivate, p ledger.ProcessorID, others ...keys.MemoPublic) (wrappers []keys.Wrapper) {
+	for _, other := range others {
+		if wrapper, err := own.Wrapper(other, wrapperContext(s.Network, p)); err == nil {
+			wrappers = append(wrappers, wrapper)
+		}
+	}
+	return wrappers
+}
+
+// ownWrappers returns those that the gateway's own memo keys share with one of the authority's, from the present one back.
+func (s *Service) ownWrappers(own []*keys.MemoPrivate, authority keys.MemoPublic) (wrappers []keys.Wrapper) {
+	for _, key := range own {
+		wrappers = append(wrappers, s.wrappersOf(key, s.Processor, authority)...)
+	}
+	return wrappers
+}
+
+// around parts a processor's memo keys into the given one with those after it, and those before it, whose wrappers are released.
+func (s *Service) around(r release) (since, before []keys.MemoPublic) {
+	all := distinct(s.Client.MemoKeys(r.processor))
+	end := slices.Index(all, r.given) + 1
+	return all[:end], all[end:]
 }
 
 // A release is what one of the authority's memo keys gives to a processor, after an amendment has given that another.

@@ -1,6 +1,7 @@
 package escrow
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"slices"
@@ -19,24 +20,12 @@ func (s *Service) Recover(ctx context.Context) error {
 	}
 	missing := map[keys.MemoPublic]bool{}
 	for _, authority := range distinct(s.Client.MemoKeys(ledger.Authority)) {
-		deposits, err := s.depositsOf(ctx, lost, authority)
-		if err != nil {
-			return s.unlessForgotten(err)
-		} else if len(deposits) == 0 {
-			continue
-		}
-		wrappers, err := s.releasedBy(ctx, authority)
+		awaited, err := s.recoverFrom(ctx, authority, lost)
 		if err != nil {
 			return s.unlessForgotten(err)
 		}
-		wrappers = append(wrappers, s.ownWrappers(authority)...)
-		for public, wrapped := range deposits {
+		for _, public := range awaited {
 			missing[public] = true
-			for _, w := range wrappers {
-				if t, opened := w.Unwrap(public, wrapped); opened {
-					s.Client.AddTagger(t)
-				}
-			}
 		}
 	}
 	if _, lost, err = s.Taggers(); err != nil || !slices.ContainsFunc(lost, func(public keys.MemoPublic) bool { return missing[public] }) {
@@ -54,45 +43,77 @@ func (s *Service) unlessForgotten(err error) error {
 	return err
 }
 
-// depositsOf returns those of some taggers that are deposited with one of the authority's memo keys, wrapped.
-func (s *Service) depositsOf(ctx context.Context, taggers []keys.MemoPublic, authority keys.MemoPublic) (map[keys.MemoPublic][]byte, error) {
-	wanted := make([]ledger.Key, len(taggers))
-	for i, public := range taggers {
-		wanted[i] = depositKey(public, authority)
+// recoverFrom opens the deposits of some taggers with one of the authority's memo keys. It returns those that have one, or may.
+func (s *Service) recoverFrom(ctx context.Context, authority keys.MemoPublic, lost []keys.MemoPublic) (deposited []keys.MemoPublic, _ error) {
+	signs := make([]ledger.Key, len(lost))
+	for i, public := range lost {
+		signs[i] = signKey(public, authority)
 	}
-	known, err := s.Client.Known(ctx, wanted...)
+	known, err := s.Client.Known(ctx, signs...)
+	if err != nil || !slices.ContainsFunc(signs, func(sign ledger.Key) bool { return known[sign].Position != 0 }) {
+		return nil, err
+	}
+	wrappers, all, err := s.wrappersWith(ctx, authority)
 	if err != nil {
 		return nil, err
 	}
-	deposits := map[keys.MemoPublic][]byte{}
-	for i, key := range wanted {
-		if known[key].Position == 0 {
+	for i, public := range lost {
+		if known[signs[i]].Position == 0 {
 			continue
 		}
-		logged, err := s.Client.EntryAt(ctx, known[key].Position)
-		if err != nil {
+		if found, err := s.open(ctx, public, wrappers); err != nil {
 			return nil, err
-		}
-		deposits[taggers[i]], _ = base64.StdEncoding.DecodeString(logged.Reference) // if it is no deposit, the tagger stays missing
-	}
-	return deposits, nil
-}
-
-// ownWrappers returns those that the gateway's own memo keys share with one of the authority's. No release has them, and
-// they open what another gateway has deposited since the amendment, from its folder or a former key's file.
-func (s *Service) ownWrappers(authority keys.MemoPublic) (wrappers []keys.Wrapper) {
-	own, _ := s.Client.OwnMemoKeys() // Recover gets any error from Taggers
-	for _, key := range own {
-		if wrapper, err := key.Wrapper(authority, wrapperContext(s.Network, s.Processor)); err == nil { // an unsound key has wrapped nothing
-			wrappers = append(wrappers, wrapper)
+		} else if found || !all {
+			deposited = append(deposited, public)
 		}
 	}
-	return wrappers
+	return deposited, nil
 }
 
-// releasedBy returns the wrappers that one of the authority's memo keys has released since the processor's key was last replaced.
-func (s *Service) releasedBy(ctx context.Context, authority keys.MemoPublic) (wrappers []keys.Wrapper, _ error) {
+// open gives the client a tagger from any of its deposits under some wrappers, and reports whether there is one.
+func (s *Service) open(ctx context.Context, public keys.MemoPublic, wrappers []keys.Wrapper) (found bool, failure error) {
+	wanted := depositKeys(public, wrappers)
+	known, err := s.Client.Known(ctx, wanted...)
+	if err != nil {
+		return false, err
+	}
+	for i, w := range wrappers {
+		position := known[wanted[i]].Position
+		if position == 0 {
+			continue
+		}
+		logged, err := s.Client.EntryAt(ctx, position)
+		wrapped, _ := base64.StdEncoding.DecodeString(logged.Reference) // if it is no deposit, the tagger stays missing
+		if t, opened := w.Unwrap(public, wrapped); opened {
+			s.Client.AddTagger(t)
+			return true, nil
+		}
+		found, failure = true, cmp.Or(failure, err)
+	}
+	return found, failure
+}
+
+// wrappersWith returns the wrappers that the gateway has of one of the authority's memo keys, and whether there are no others.
+// No release has those of its own keys, which open what another gateway has deposited since the amendment.
+func (s *Service) wrappersWith(ctx context.Context, authority keys.MemoPublic) (wrappers []keys.Wrapper, all bool, _ error) {
+	own, err := s.Client.OwnMemoKeys()
+	if err != nil {
+		return nil, false, err
+	}
 	r := release{s.Processor, lastGiven(s.Client.Roster())[s.Processor], authority}
+	if wrappers, err = s.releasedBy(ctx, r); err != nil {
+		return nil, false, err
+	}
+	since, before := s.around(r)
+	whole := len(wrappers) == len(s.wrappersOf(own[0], s.Processor, before...)) // any key tells which others are sound
+	for _, key := range own {
+		since = slices.DeleteFunc(since, func(public keys.MemoPublic) bool { return public == key.Public() })
+	}
+	return append(wrappers, s.ownWrappers(own, authority)...), whole && len(since) == 0, nil
+}
+
+// releasedBy returns the wrappers in those parts of a release that are logged.
+func (s *Service) releasedBy(ctx context.Context, r release) (wrappers []keys.Wrapper, _ error) {
 	for part := 0; ; part++ {
 		position, err := s.History.FirstNotice(new(r.notice(part)))
 		if position == 0 {

@@ -77,11 +77,9 @@ func (s *Service) send(ctx context.Context, r release, own *keys.MemoPrivate) er
 		return err
 	}
 	var text []byte
-	all := distinct(s.Client.MemoKeys(r.processor))
-	for _, former := range all[slices.Index(all, r.given)+1:] {
-		if wrapper, err := own.Wrapper(former, wrapperContext(s.Network, r.processor)); err == nil { // an unsound key has wrapped nothing
-			text = append(text, wrapper[:]...)
-		}
+	_, before := s.around(r)
+	for _, wrapper := range s.wrappersOf(own, r.processor, before...) {
+		text = append(text, wrapper[:]...)
 	}
 	for part, text := range slices.Collect(slices.Chunk(text, perNotice*wrapperSize)) {
 		notice := r.notice(part)

@@ -27,19 +27,19 @@ const (
 // Service logs revocations.
 type Service struct {
 	*view.View
-	Revoked *tokens.Revoked
+	Tokens *tokens.Set
 }
 
 // Revoke refuses a token at once, and answers when that is in force in the log. Otherwise Run goes on with it.
 func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api.Revoked], error) {
-	id, p := admission.Receive(ctx, in, readID)
+	id, p := admission.Receive(ctx, in, s.readID)
 	if p != nil {
 		return nil, p
 	}
 	if err := admission.Submitting(ctx); err != nil {
 		return nil, err
 	}
-	s.Revoked.Want(id)
+	s.Tokens.Revoked.Want(id)
 	position, err := s.log(ctx, id)
 	if err != nil {
 		return nil, api.Problemf(api.NotCommitted, "this gateway refuses the token, but that is not yet in force in the log (%v); ask again", err)
@@ -47,13 +47,21 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	return &call.Answer[api.Revoked]{Body: api.Revoked{Position: position}}, nil
 }
 
-func readID(body io.Reader) (ledger.User, *api.Problem) {
+// readID takes only a token of this processor's, since a position would say nothing of any other.
+func (s *Service) readID(body io.Reader) (ledger.User, *api.Problem) {
 	const maxBody = 1 << 10
 	var request api.Revocation
 	err := json.UnmarshalRead(io.LimitReader(body, maxBody), &request, json.RejectUnknownMembers(true))
 	id, malformed := ledger.ParseUser(request.TokenID)
 	if err != nil || malformed != nil {
 		return id, api.Problemf(api.InvalidParameter, `send {"token_id": "…"}, with the first 12 hexadecimal digits of the token's hash`).At("token_id")
+	}
+	switch {
+	case request.Processor == nil && !s.Tokens.Knows(id):
+		return id, api.Problemf(api.InvalidParameter, "this gateway is processor %d's, and does not know the token; "+
+			"ask a gateway that does, or name the token's processor (--processor)", s.Processor).At("token_id")
+	case request.Processor != nil && *request.Processor != s.Processor:
+		return id, api.Problemf(api.InvalidParameter, "this gateway is processor %d's; ask one of processor %d", s.Processor, *request.Processor).At("processor")
 	}
 	return id, nil
 }
@@ -74,7 +82,7 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		if err := s.Revoked.Save(); err != nil {
+		if err := s.Tokens.Revoked.Save(); err != nil {
 			unsaved.Do(func() {
 				s.Logger.Error("a revocation cannot be saved, so after a restart only the token file would refuse that token", "error", err)
 			})
@@ -82,7 +90,7 @@ func (s *Service) Run(ctx context.Context) {
 		if s.CheckCurrent() != nil { // the log may have them all
 			continue
 		}
-		if ids := s.Revoked.Unlogged(); len(ids) > 0 {
+		if ids := s.Tokens.Revoked.Unlogged(); len(ids) > 0 {
 			attempt, cancel := context.WithTimeout(ctx, attemptFor)
 			if _, err := s.log(attempt, ids...); err != nil && ctx.Err() == nil {
 				unlogged.Do(func() { s.Logger.Warn("a revocation is not yet in force in the log", "token_ids", ids, "error", err) })

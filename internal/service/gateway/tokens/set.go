@@ -31,7 +31,7 @@ type Set struct {
 type reading struct {
 	text   string
 	grants map[[sha256.Size]byte]*Grant
-	ids    map[ledger.User]bool
+	ids    map[ledger.User]bool // of its grants, and of those that it has revoked
 	err    error
 }
 
@@ -99,6 +99,11 @@ func (s *Set) read() *reading {
 	r := &reading{text: text, grants: make(map[[sha256.Size]byte]*Grant, len(grants)), ids: map[ledger.User]bool{}}
 	for i := range grants {
 		r.grants[grants[i].Hash], r.ids[grants[i].ID()] = &grants[i], true
+	}
+	for _, ids := range revokedIn(text) {
+		for _, id := range ids {
+			r.ids[id] = true
+		}
 	}
 	return r
 }
