@@ -37,6 +37,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [After a gap, silence is not consent](silence-is-not-consent.md): a fleet that has restarted asks half of the processors what they last saw, and what time it is.
 - [A restart order retires every earlier signature](restart-orders.md): after lost blocks, operators name the last header, and votes are signed under their order.
 - [Restart orders on real processes](testing-restart-orders.md): a tester found an audit that panicked, a kept receipt that was called lost, and an order that was begun twice.
+- [The positions that an order leaves out](testing-left-out-positions.md): a tester found an audit that skipped a block, and ISO 20022 payments that failed for good.
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.
 - [Nine faults in every committee, at the full rate](faults-at-peak.md): ask one; if it is late, ask more; keep whoever answers first. The seal's views outlast heights.

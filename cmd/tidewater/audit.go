@@ -200,7 +200,7 @@ func auditProgress() func(audit.Progress) {
 	var last audit.Progress
 	var at time.Time
 	return func(p audit.Progress) {
-		if at.IsZero() {
+		if at.IsZero() || p.Position-last.Position >= ledger.PositionStep { // which a restart order has left out
 			last, at = p, time.Now()
 		} else if passed := time.Since(at); passed >= 2*time.Second {
 			goal := ""

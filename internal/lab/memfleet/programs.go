@@ -70,22 +70,28 @@ type Validator struct {
 	ID ledger.ValidatorID
 	// Settings are as after --set. They count from the next start.
 	Settings []string
+
+	order *node.Order
 }
 
 func (f *Fleet) newValidator(id ledger.ValidatorID) *Validator {
 	v := &Validator{ID: id, Program: Program{Host: f.net.NewHost(), DataDir: f.Dir.ValidatorData(id), fleet: f, Log: f.log("validator-", id)}}
 	v.run = func(ctx context.Context, log *slog.Logger) error {
-		settings, err := config.Load(f.Dir.ValidatorConfig(id), v.Settings...)
+		setup, err := v.setup()
 		if err != nil {
 			return err
 		}
-		setup, err := settings.Resolve()
-		if err != nil {
-			return err
-		}
-		return node.Run(ctx, setup, node.Options{Log: log, Dial: v.Dial, Listen: v.Listen})
+		return node.Run(ctx, setup, node.Options{Log: log, Dial: v.Dial, Listen: v.Listen, Order: v.order})
 	}
 	return v
+}
+
+func (v *Validator) setup() (*config.Setup, error) {
+	settings, err := config.Load(v.fleet.Dir.ValidatorConfig(v.ID), v.Settings...)
+	if err != nil {
+		return nil, err
+	}
+	return settings.Resolve()
 }
 
 // Get decodes a page of the status port.

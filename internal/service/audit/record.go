@@ -15,9 +15,6 @@ import (
 // record does an auditor's own work on a block that the state has just executed, given the books as they were before it.
 func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before *ledger.Books) error {
 	last := t.sums.Position
-	if len(b.Order) > 0 && a.report.Position < last && last < b.Before() {
-		return fmt.Errorf("the log has no position %d: a restart order has given up all after %d, and it goes on after %d", last, a.report.Position, b.Before())
-	}
 	if a.last = b; last < b.Header.Position {
 		a.beyond, a.before = b, before
 	}

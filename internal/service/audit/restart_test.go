@@ -27,9 +27,14 @@ func TestAnAuditPassesARestartOrderByWhichAProcessorJoins(t *testing.T) {
 	for until := uint64(0); until <= s.State.Books().Position; until++ {
 		if last, skipped := order.Roster.Skips(until); skipped {
 			o := options(s)
-			if o.Until = &until; until < last {
+			if o.Until, o.State, o.Files = &until, t.TempDir(), filesIn(t.TempDir()); until < last {
 				if _, err := Run(t.Context(), o); err == nil {
 					t.Errorf("an audit ends at position %d, which was given up", until)
+				}
+				fresh := options(s)
+				o.Until, fresh.Files = nil, filesIn(t.TempDir())
+				if run(t, o).Totals != run(t, fresh).Totals || read(t, o.Files.Raw) != read(t, fresh.Files.Raw) {
+					t.Error("once it is resumed, that audit differs from a fresh one")
 				}
 			}
 			until = last

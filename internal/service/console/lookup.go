@@ -98,7 +98,9 @@ func (c *Console) findPosition(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusBadRequest, "give a position from 1, an account such as 0:17, or a receipt")
 	}
 	roster, last := c.present()
-	if position <= last {
+	if end, skipped := roster.Skips(position); skipped {
+		return nil, refuse(http.StatusNotFound, "a restart order has left out position %d, and all from there to %d", position, end)
+	} else if position <= last {
 		return c.reader.receipt(r.Context(), roster, position)
 	}
 	// The picture is always a little late, and after an outage it may be far behind. So the validators are asked all the same.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // rates works out entries a second by the headers' own clock. By the console's, a steady rate would jump with every seal that fell
@@ -36,7 +37,7 @@ func (r *rates) fill(samples []sample) {
 // restart counts on from the last block.
 func (r *rates) restart() { r.marks, r.open = r.marks[max(0, len(r.marks)-1):], 0 }
 
-// before returns the rate over a span, or nil if any of its blocks was missed. A block's entries came evenly since the block before.
+// before returns the rate over a span, or nil if any of its blocks was missed or follows a restart order. A block's entries came evenly since the block before.
 func (r *rates) before(end time.Time, span time.Duration) *float64 {
 	if span <= 0 {
 		return nil
@@ -47,7 +48,7 @@ func (r *rates) before(end time.Time, span time.Duration) *float64 {
 		overlap := min(to.time.Sub(end).Seconds(), 0) - max(from.time.Sub(end).Seconds(), -span.Seconds())
 		if overlap <= 0 {
 			continue
-		} else if to.height != from.height+1 || to.position < from.position {
+		} else if to.height != from.height+1 || to.position < from.position || to.position-from.position >= ledger.PositionStep {
 			return nil
 		}
 		entries += float64(to.position-from.position) * overlap / to.time.Sub(from.time).Seconds()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func TestASecondHasOnlyTheRateThatBlocksShow(t *testing.T) {
@@ -43,6 +44,8 @@ func TestASecondHasOnlyTheRateThatBlocksShow(t *testing.T) {
 	second(0, 0)
 	b.Height, b.Position, b.Time = b.Height+3, b.Position+150, b.Time.Add(3*time.Second/4)
 	check("after blocks that were missed", second(5, 50), " 0 ? 200")
+	second(1, 2*ledger.PositionStep)
+	check("after a restart order", second(4, 50), " 200 ? 200")
 }
 
 func TestWhatTheConsoleHasNotHeardIsNoHalt(t *testing.T) {

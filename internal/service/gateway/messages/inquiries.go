@@ -131,7 +131,7 @@ func (s *Service) sentAt(ctx context.Context, position uint64) (*iso20022.Paymen
 	e, found, _ := s.History.Event(position)
 	if !found {
 		var err error
-		if e, err = s.Client.EntryAt(ctx, position); errors.Is(err, client.ErrForeignEntry) {
+		if e, err = s.Client.EntryAt(ctx, position); errors.Is(err, client.ErrForeignEntry) || errors.Is(err, client.ErrNotFound) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

@@ -111,6 +111,8 @@ func (s *Service) lastOldPosition(ctx context.Context) (uint64, error) {
 	for o.low < o.high {
 		middle := o.high - (o.high-o.low)/2
 		switch protocol, err := s.Client.ProtocolAt(ctx, middle); {
+		case errors.Is(err, client.ErrNotFound): // a restart order has left it out, and those need protocol 6
+			o.high = middle - 1
 		case err != nil && !errors.Is(err, client.ErrGone):
 			return 0, err
 		case protocol < ledger.Protocol5:
@@ -130,7 +132,10 @@ func (s *Service) indexPage(ctx context.Context, last uint64) error {
 		floor := s.History.Floor()
 		at, err := s.Client.TimeOf(ctx, min(floor, last))
 		if errors.Is(err, client.ErrGone) { // a later time is as safe
-			at, err = s.Client.TimeOf(ctx, min(last+1, s.Client.Progress().Position))
+			at, err = s.Client.TimeOf(ctx, min(s.Client.Roster().NextPosition(last), s.Client.Progress().Position))
+		}
+		if errors.Is(err, client.ErrNotFound) { // a restart order has left it out
+			at, err = time.Unix(0, s.Client.Progress().Time), nil
 		}
 		if err == nil {
 			o.forgotten, o.read = at, floor

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"unicode/utf8"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -129,7 +130,7 @@ func (s *Service) ReceiptAt(ctx context.Context, in *positionInput) (*call.Answe
 		r, err = proved[0].Receipt()
 	}
 	if errors.Is(err, client.ErrNotFound) {
-		return nil, api.Problemf(api.UnknownPosition, "the log has not reached position %d", in.Position).At("position")
+		return nil, s.unknownPosition(fmt.Sprint("the log has not reached position ", in.Position), uint64(in.Position)).At("position")
 	}
 	if errors.Is(err, client.ErrForeignEntry) || err == nil && !r.Concerns(s.Processor) {
 		return nil, api.Problemf(api.ForeignEntry,

@@ -21,7 +21,7 @@ func (s *Service) ReceiptsAt(ctx context.Context, in *positionsInput) (*call.Ans
 	receipts, err := s.Client.ReceiptsAt(ctx, in.Positions...)
 	switch {
 	case errors.Is(err, client.ErrNotFound):
-		return nil, api.Problemf(api.UnknownPosition, "one of the positions is 0, or the log has not reached it").At("positions")
+		return nil, s.unknownPosition("one of the positions is 0, or the log has not reached it", in.Positions...).At("positions")
 	case errors.Is(err, client.ErrForeignEntry):
 		return nil, foreign
 	case err != nil:
@@ -39,4 +39,14 @@ func (s *Service) ReceiptsAt(ctx context.Context, in *positionsInput) (*call.Ans
 		answer.Plain.Results[i] = api.ResultOf(r)
 	}
 	return &call.Answer[*call.Results]{Body: answer}, nil
+}
+
+// unknownPosition names a position that a restart order has left out, since nobody should wait for that. Otherwise it gives the usual reason.
+func (s *Service) unknownPosition(usual string, positions ...uint64) *api.Problem {
+	for _, position := range positions {
+		if last, skipped := s.Client.Roster().Skips(position); skipped {
+			return api.Problemf(api.UnknownPosition, "a restart order has left out position %d, and all from there to %d", position, last)
+		}
+	}
+	return api.Problemf(api.UnknownPosition, "%s", usual)
 }

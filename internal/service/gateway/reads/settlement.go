@@ -91,10 +91,8 @@ func (s *Service) checkLogOf(ctx context.Context, flows *audit.Flows, period vie
 		}
 		return nil
 	}
-	roster, next := s.Client.Roster(), flows.Position+1
-	if last, skipped := roster.Skips(next); skipped {
-		next = last + 1
-	}
+	roster := s.Client.Roster()
+	next := roster.NextPosition(flows.Position)
 	if last, skipped := roster.Skips(flows.Position); skipped && last != flows.Position {
 		return errAnotherLog
 	} else if !skipped && !flows.Logged.IsZero() {

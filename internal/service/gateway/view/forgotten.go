@@ -23,7 +23,7 @@ func (v *View) EventAt(ctx context.Context, position uint64) (history.Event, boo
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
 	e, err = v.Client.EntryAt(overtime, position)
-	if errors.Is(err, client.ErrForeignEntry) {
+	if errors.Is(err, client.ErrForeignEntry) || errors.Is(err, client.ErrNotFound) { // a restart order has left it out
 		return e, false, nil
 	}
 	ours := e.Processor == v.Processor
