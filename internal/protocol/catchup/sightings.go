@@ -111,6 +111,8 @@ func (s *sightings) poll(r *Replica, f *fetcher, height, last uint64) *task {
 			answer, ok := m.(*wire.Blocks)
 			if !ok || len(answer.Blocks) != 1 || answer.Blocks[0].Header.Height != height || answer.Blocks[0].Header.Version >= ledger.Protocol6 {
 				return false, errUseless
+			} else if _, givenUp := answer.Blocks[0].Header.GivenUp(r.books.Roster); givenUp { // an honest peer may not know that yet
+				return false, errUseless
 			}
 			f.cost += max(BlockSize(answer.Blocks[0]), namedBlockToll)
 			mark := answer.Blocks[0].Header.Mark()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -49,4 +50,32 @@ func TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce(t *testing.T) {
 	w.conduct = lacking(lost) // the true blocks were sealed with the former keys too
 	w.goOn(sealer, 10*time.Minute)
 	w.settlesOn(lost)
+}
+
+// An honest peer serves such blocks until it learns of the order, so with the liars it makes over a third.
+func TestNoNumberOfPeersBringsBackBlocksThatWereGivenUp(t *testing.T) {
+	givenUp := testnet.New(testnet.Shape{Protocol: ledger.Protocol5, Committees: 1, Size: 4, EpochRounds: 12, Edit: everyEpoch}).Sealer()
+	for givenUp.Begin(); givenUp.State.Height() < 40; {
+		givenUp.Seal()
+	}
+	sealer, _ := givenUp.Restarted(10)
+	for sealer.State.Height() < 80 {
+		sealer.Seal()
+	}
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+	w.now = time.Unix(0, sealer.State.Time())
+	w.restore(w.top(), time.Minute)
+	w.conduct = func(peer ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+		if _, ok := request.(*wire.GetHashes); ok {
+			return nil, 0
+		} else if peer == 3 {
+			return lacking(catchup.Span{First: 1, Last: 40})(peer, request, answer)
+		}
+		answer, _ = giving(givenUp, 23)(peer, request, answer)
+		return lacking(catchup.Span{First: 23, Last: 40})(peer, request, answer)
+	}
+	w.goOn(sealer, 30*time.Minute)
+	w.conduct = lacking(catchup.Span{First: 40, Last: 40})
+	w.goOn(sealer, 30*time.Minute)
+	w.settlesOn(catchup.Span{First: 40, Last: 40})
 }

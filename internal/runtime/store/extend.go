@@ -51,6 +51,7 @@ func (im *importer) extend(ctx context.Context) error {
 // must not choose between two logs.
 func (x *extension) next(ctx context.Context) (found *proof.Block, sealer *ledger.Roster, _ error) {
 	height, failures, giver := x.from.State.Height()+1, make([]error, len(x.from.Donors)), ""
+	rival := ""
 	for i, donor := range x.from.Donors {
 		var roster *ledger.Roster
 		b, err := donor.Block(height)
@@ -64,12 +65,28 @@ func (x *extension) next(ctx context.Context) (found *proof.Block, sealer *ledge
 				"`tidewater anchor --from`, and otherwise name only the source that stands", giver, donor.Name, height)
 		} else if err == nil {
 			found, sealer, giver = b, roster, donor.Name
+		} else if errors.Is(err, errOtherLog) && x.partedUnseen(donor, height, b) {
+			rival = donor.Name
 		}
 	}
 	if found == nil {
 		x.blameAll(height, failures)
+	} else if rival != "" {
+		return nil, nil, fmt.Errorf("%s and %s have two logs at block %d, which parted earlier, and this validator now follows the first; "+
+			"if that stands, name only its sources, and otherwise import the other log into an empty data_dir", giver, rival, height)
 	}
 	return found, sealer, cmp.Or(ctx.Err(), x.Err())
+}
+
+// partedUnseen reports whether a block that does not follow the state may be of a log that stands, and its donor lacks the one before.
+// The two logs were then never compared where they part. A roster that is unknown may be that of a restart order.
+func (x *extension) partedUnseen(donor Donor, height uint64, b *proof.Block) bool {
+	if height == 1 || b.Header.Height != height || errorOf(donor.Block(height-1)) == nil {
+		return false
+	} else if sealer := x.known(b.Header.Roster); sealer != nil {
+		return x.from.Trust.Confirms(&b.Sealed, sealer, x.began) == nil && b.Sealed.Verify(x.from.Scheme, sealer) == nil
+	}
+	return b.Seal.Statement == b.Header.Statement(proof.Commit, b.Seal.View)
 }
 
 // vet returns the roster that has sealed a block, if that may follow the state.

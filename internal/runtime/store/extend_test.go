@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
@@ -190,4 +191,38 @@ func TestAnImportLearnsTheRostersOfAHole(t *testing.T) {
 	_, _, err = importInto(t, fs, n, Import{Trust: n.Trust(), Donors: []Donor{donating("true", own.Blocks)}})
 	must(t, err)
 	requireHead(t, fs, n, own.Blocks[height+19])
+}
+
+// A folder that is pruned, or began at a checkpoint, lacks the block at which the logs part.
+func TestAnImportStopsAtASecondLogThatIsPruned(t *testing.T) {
+	own, other := twins(ledger.LatestProtocol)
+	ordered, order := own.Restarted(50)
+	sealUpTo(ordered, 80)
+	damaged := slices.Clone(own.Blocks)
+	damaged[59] = new(*damaged[59])
+	damaged[59].Header.Previous, damaged[59].Header.Roster = canon.Hash{1}, canon.Hash{1}
+	n := own.Network
+	for name, c := range map[string]struct {
+		trust         proof.Trust
+		whole, pruned []*proof.Block
+		height        uint64
+	}{
+		"a second log":      {n.Trust(), own.Blocks, other.Blocks, 59},
+		"an unknown order":  {n.Trust(), own.Blocks, ordered.Blocks, 59},
+		"a log given up":    {order, ordered.Blocks, own.Blocks, 80},
+		"a header's damage": {n.Trust(), own.Blocks, damaged, 100},
+	} {
+		fs, pruned := vfs.NewMem(), Donor{"pruned", func(height uint64) (*proof.Block, error) {
+			if height < 60 {
+				return nil, catchup.ErrGone
+			}
+			return donating("", c.pruned).Block(height)
+		}}
+		for _, donors := range [][]Donor{{donating("whole", c.whole), pruned}, {pruned, donating("whole", c.whole)}} {
+			done, _, err := importInto(t, fs, n, Import{Trust: c.trust, Donors: donors})
+			if stopped := err != nil && strings.Contains(err.Error(), "whole and pruned have two logs"); done.Height != c.height || stopped != (c.height == 59) {
+				t.Errorf("%s gives %+v and %v", name, done, err)
+			}
+		}
+	}
 }
