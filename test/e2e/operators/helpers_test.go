@@ -172,5 +172,8 @@ func (l *load) finish(validators ...ledger.ValidatorID) {
 	if logged := len(rows) - 1; logged == 0 || uint64(logged) != l.keys.Load() {
 		l.t.Errorf("%d transfers were sent, and %d logged", l.keys.Load(), logged)
 	}
+	if !bytes.Contains(text, []byte(",posted\n")) {
+		l.t.Error("the load moved no money")
+	}
 	l.t.Logf("%d transfers; the longest wait was %v", len(rows)-1, l.longest.Round(time.Millisecond))
 }

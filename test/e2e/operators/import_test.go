@@ -124,7 +124,7 @@ func TestSharesOnTwelveOldDisksRefillAFleet(t *testing.T) {
 // Only an auditor's export is left.
 func TestAFleetThatHasLostEveryDiskComesBackFromOneExport(t *testing.T) {
 	t.Parallel()
-	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "100", "--epoch", "2s", "--checkpoint-epochs", "1")
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "2", "--accounts", "200", "--epoch", "2s", "--checkpoint-epochs", "1")
 	c, l, all := &changer{Network: n, t: t, dir: t.TempDir()}, startLoad(t, n), processesOf(n.Validators)
 	l.awaitProgress()
 	early := l.position()
