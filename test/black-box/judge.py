@@ -436,7 +436,7 @@ class Judge:
             return first
         for e in self.log:
             kind, p, key = e["kind"], e["processor"], number(e["key"])
-            if kind in ("generation", "lapse") or kind == "attest" and e["reference"] in revocations:
+            if kind in ("generation", "lapse") or kind == "attest" and not e["linked"] and e["reference"] in revocations:
                 continue
             if kind == "claim":
                 claims.append(e)

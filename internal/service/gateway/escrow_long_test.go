@@ -140,10 +140,8 @@ func TestATaggerThatIsDepositedAfterItsKeyIsReplacedStopsNoGateway(t *testing.T)
 	want(t, "its copy at a gateway with only the new key", b.send(t, second, file).statuses(), "ACSC ACSC")
 }
 
-// A caller can foresee only the key of a deposit's sign. Processor 0's first key then names a message, and its second none.
-func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
-	t.Parallel()
-	b := startBanks(t, "--epoch=3s")
+// underSign returns a payment under the key of the sign for a key file's tagger.
+func (b *banks) underSign(t *testing.T, keyFile string) api.Transfer {
 	memoKey := func(file string) []byte {
 		key, err := keyfile.Load(file)
 		must(t, err)
@@ -151,11 +149,16 @@ func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
 		must(t, err)
 		return new(all[0].Public())[:]
 	}
-	takeSign := func(keyFile string) api.Status {
-		payment := transfer(0, "0:3", "1:3", 1)
-		payment.Key = iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", memoKey(keyFile), memoKey(b.Dir.ProcessorKey(ledger.Authority))))
-		return pay(t, b.payer, payment)[0].Status
-	}
+	payment := transfer(0, "0:3", "1:3", 1)
+	payment.Key = iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", memoKey(keyFile), memoKey(b.Dir.ProcessorKey(ledger.Authority))))
+	return payment
+}
+
+// A caller can foresee only the key of a deposit's sign. Processor 0's first key then names a message, and its second none.
+func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	takeSign := func(keyFile string) api.Status { return pay(t, b.payer, b.underSign(t, keyFile))[0].Status }
 	file := sample(t, "pain.001")
 	want(t, "the first taken key", takeSign(b.Dir.ProcessorKey(0)), api.Committed)
 	want(t, "the first message", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
@@ -166,4 +169,23 @@ func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
 	want(t, "a copy after both losses", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
 	want(t, "a new message", b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "NEW", "0:85", "0:10")).statuses(), "ACSC ACSC")
 	want(t, "a payment under the key of a logged sign", takeSign(keyFile()), api.Conflict)
+}
+
+// A standby sends nothing before it has a generation, so the stall keeps the thief's payment there until it is withdrawn.
+func TestAWithdrawnPaymentLeavesNoDepositWithoutItsSign(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t)
+	s := stealFrom(t, b.network)
+	b.Kill(&b.Gateways[0].Process)
+	g := b.another(t, &b.Gateways[0], "--standby")
+	awaitPath(t, callerOf(g), "/readyz")
+	resume := b.halt()
+	thief, payment := &api.Caller{URL: g.URL, Token: s.token}, b.underSign(t, b.Dir.ProcessorKey(0))
+	must(t, thief.Post(t.Context(), "/v1/transfers?wait=100ms", api.Transfers{Transfers: []api.Transfer{payment}}, new(api.Results)))
+	report, _ := b.exchange(t, callerOf(g), messages+"?wait=100ms", []byte(pacs008(credit(1, tag("TxId", "A"), "1", ""))))
+	want(t, "the first message", report.statuses(), "PDNG")
+	want(t, "the exit code of a revocation in the stall", s.confirm(g, "200ms").Code, 1)
+	resume()
+	s.confirm(g, "2m").Must(t)
+	want(t, "a payment under the sign's key", pay(t, callerOf(g), payment)[0].Status, api.Conflict)
 }

@@ -26,8 +26,9 @@ type stolenToken struct {
 	token, stale string
 }
 
-func steal(t *testing.T) stolenToken {
-	n := start(t)
+func steal(t *testing.T) stolenToken { return stealFrom(t, start(t)) }
+
+func stealFrom(t *testing.T, n network) stolenToken {
 	token := e2e.Run(t, "token", "add", "stolen", "--scopes", "pay", "--token-file", n.Dir.GatewayGrants(0)).Must(t).Stdout
 	text, err := os.ReadFile(n.Dir.GatewayGrants(0))
 	must(t, err)

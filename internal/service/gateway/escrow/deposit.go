@@ -50,10 +50,12 @@ func (s *Service) Deposit(ctx context.Context) error {
 			return err
 		}
 		logged := slices.ContainsFunc(deposits, func(key ledger.Key) bool { return known[key].Position != 0 })
-		if _, found := known[deposits[0]]; !found && !logged {
+		_, submitted := known[deposits[0]]
+		due := !submitted && !logged
+		if due {
 			attest(deposits[0], base64.StdEncoding.EncodeToString(wrappers[0].Wrap(t)))
 		}
-		if result, found := known[sign]; !found {
+		if result, found := known[sign]; !found || due && result.Position == 0 { // what is pending may be a caller's
 			attest(sign, signReference)
 		} else if logged && result.Position != 0 {
 			s.deposited.Store(sign, true)
@@ -62,5 +64,14 @@ func (s *Service) Deposit(ctx context.Context) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	return s.Client.Submit(entries, func(int, client.Result) {})
+	return s.submit(entries)
+}
+
+// submit repeats an entry that is dropped, as a sign is when it waits behind a caller's entry and that is withdrawn.
+func (s *Service) submit(entries []ledger.Entry) error {
+	return s.Client.Submit(entries, func(i int, result client.Result) {
+		if result.Status == client.Pending {
+			_ = s.submit(entries[i : i+1]) // otherwise the next message does
+		}
+	})
 }
