@@ -590,3 +590,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A test of the wait after a gap](a-test-of-the-wait-after-a-gap.md): no halt in about 100 restarts; a client now speaks while it reads old blocks.
 - [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.
 - [Testing imports above the head](testing-imports-above-the-head.md): a pruned second log that was passed over, and sightings of blocks that were given up.
+- [A withdrawn payment could leave a deposit without its sign](testing-revocations-and-signs.md): a test of revocations and deposits, with one fault mended and two limits left.
