@@ -13,7 +13,6 @@ It ran only what it restored, and did not plant faults to compare old and new. T
 | `TestABlockThatNobodyHasHoldsUpNoOthers`, for the two tests of manifests | It runs under protocol 6 only, because **the product does less**. In a stall, blocks of protocol 3 below a lost one no longer come, even if a manifest names them. Sightings and their tests [have come back](testing-old-blocks-by-hashes.md) for a log that moves |
 | `TestLeadersAreReplaced`, `TestDeadCommitteeIsFencedAndOthersStandIn`, `TestLargeBatchesTravelAsShards` | Their limits and workloads are whole in simulated time, where work and syncs take no time. Nothing limits a real gap in receipts, or shows that real members rebuild a batch |
 | `TestBenchAcrossHosts` | It plays again if a load host misses its start. The 8 s are held only for a client in simulated time |
-| The gateways' tests in simulated time | A program stops in good order where it was killed. Two of them start it again on that folder, and so no longer test its recovery |
 | `TestTheClientIsALightLibrary` | Its limit on this module was passed, and now counts only data. Go source has no bound |
 | `TestAnothersUnlabelledJournalVouchesForNoVotes` | It passes because its folder has this release's mark. The first start is tested only in package `stamp` |
 | `TestARevocationReachesAMountWhoseLinkHasChanged` | The test hands over the revocation itself. No test has both the mount and the log |
@@ -32,6 +31,7 @@ It ran only what it restored, and did not plant faults to compare old and new. T
 | `TestEveryBookmarkGivesTheStateThatExecutionDid` | It played the latest protocol twice, and 3 not at all. It plays each |
 | `TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing` | It left out the waypoint |
 | `TestAThousandEpochsAtFullSize` | The first draw had no upper bound. No committee may now have over f absent members from the first draw on, and not from the seventh |
+| The gateways' tests in simulated time | A program stopped in good order where it had been killed. `Program.Kill` now leaves its folder as a kill would |
 | `TestAnUpdateCannotOmitOrAdd` | An update without its credits, but with their salts |
 
 ## As strict, given the promises that changed on purpose

@@ -13,7 +13,7 @@ The simulator could not take them, since it ends below `client`.
 
 `internal/lab/memnet` is the network, and `internal/lab/memfleet` runs validators, gateways, clients and audits on it under `testing/synctest`. Nothing in them had to change but how they dial and listen.
 
-**Limits.** Work takes no time, so these tests say nothing of speed, or of what is rationed by measured time. A program stops in good order, so they test no recovery of a folder. A held host's timers run on.
+**Limits.** Work takes no time, so these tests say nothing of speed, or of what is rationed by measured time. `Stop` closes a folder in good order. `Kill` undoes those last writes, but strikes only while the program is at rest. A held host's timers run on.
 Goroutines run in any order, and keys are random, so a run cannot be replayed.
 
 **Tests that changed.** Each keeps its limits and its workload.
@@ -25,7 +25,7 @@ Goroutines run in any order, and keys are random, so a run cannot be replayed.
 | `TestBenchAcrossHosts` | If a load host says that it has missed its start, the load is given a minute's notice. `TestANewClientIsWritingWithinEightSeconds` has the limit |
 | `TestTheTrialOfASilentValidatorIsShort`, `TestAnAuditGetsLargeBlocksThroughANarrowLink` | In simulated time. The audit's other tests on that rig use the network in memory, with the real clock |
 | `TestMessagesAndUndatedKeysOutlastAHorizonThatKeepsThem`, `TestAHorizonBoundsTheFolderAndRepeatsNoKey`, `TestEventsSayWhatNoValidatorGives`, `TestAGatewayWithAHorizonStatesNoWrongUETR`, `TestAGatewayWithAHorizonCountsTheReturnsThatItNeverSaw`, `TestARecallWaitsWhileItsPaymentCannotBeRead`, `TestACopyOfALargeRejectedMessageGetsItsFinalStatuses`, `TestCopiesOfManyRejectedReturnsGetTheirFinalStatuses` | In simulated time. Where they ran a command, they make its call |
-| `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, `TestAGatewayThatStartsInAStallKeepsTheTimeLimit`, `TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime` | Likewise. A pause holds a host's traffic, and a gateway that was killed is stopped |
+| `TestTheReturnOfAnOldPaymentGoesByItsOwnKey`, `TestAGatewayThatStartsInAStallKeepsTheTimeLimit`, `TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime` | Likewise. A pause holds a host's traffic |
 | `TestARetryIsNotRefusedBecauseItsPaymentCannotBeRead`, `TestAKeyIsLoggedOnceAmongGatewaysWithAndWithoutAHorizon` | Likewise, and stricter: a forgotten key is no longer excused |
 
 The thirteen tests of gateways passed ten times each, at the lowest priority on a crowded machine. Once through, they take about 120 s of a core.

@@ -49,7 +49,7 @@ func (p *Program) Start() {
 	t.Cleanup(p.Stop)
 }
 
-// Stop is a crash to the program's peers. But the program closes its folder in good order, so this tests no recovery.
+// Stop is a crash to the program's peers. But the program closes its folder in good order, so only Kill tests its recovery.
 func (p *Program) Stop() {
 	if p.stop != nil {
 		p.stop()

@@ -27,7 +27,7 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 		payee, hold := n.plain(t, 1), held(1, "0:1", "1:1", 10, time.Hour)
 		hold.Reference = "order 1"
 		old := pay(t, payer.Caller, hold, transfer(2, "0:1", "1:1", 100))
-		payer.Stop()
+		payer.Kill()
 		for _, v := range n.Validators[1:] {
 			e2e.Eventually(t, "those blocks to be pruned", func() bool {
 				log, err := os.ReadFile(v.Log)
@@ -52,7 +52,7 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 		}
 
 		archive := n.Validators[0]
-		archive.Stop()
+		archive.Kill()
 		end := resolve(t, payee, answerTo(1, old[0].Position, "accept"))[0].Position
 		read[api.Balance](t, short, "/v1/accounts/0:1?min_position=%d", end)
 		want(t, "the note in camt.053", strings.Contains(camt(end), "no validator gives them"), true)

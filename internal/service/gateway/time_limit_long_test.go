@@ -21,6 +21,7 @@ func TestAGatewayThatStartsInAStallKeepsTheTimeLimit(t *testing.T) {
 		g := n.ready(t, 0, gateway.Config{})
 		b := &banks{payer: g.Caller}
 		resume := n.halt()
+		g.Kill()
 		g.Start()
 		awaitPath(t, b.payer, "/healthz")
 
@@ -54,6 +55,7 @@ func TestAGatewayWhoseHeadersHaveAllBeenLateGivesAPaymentItsTime(t *testing.T) {
 		g := n.ready(t, 0, gateway.Config{})
 		b := &banks{payer: g.Caller}
 		pay(t, b.payer, transfer(1, "0:1", "1:1", 1))
+		g.Kill()
 		g.Delay(lateness)
 		g.Start()
 		awaitPath(t, b.payer, "/readyz")
