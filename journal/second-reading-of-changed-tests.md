@@ -31,7 +31,7 @@ It ran only what it restored, and did not plant faults to compare old and new. T
 | `TestEveryBookmarkGivesTheStateThatExecutionDid` | It played the latest protocol twice, and 3 not at all. It plays each |
 | `TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing` | It left out the waypoint |
 | `TestAThousandEpochsAtFullSize` | The first draw had no upper bound. No committee may now have over f absent members from the first draw on, and not from the seventh |
-| The gateways' tests in simulated time | A program stopped in good order where it had been killed. `Program.Kill` now leaves its folder as a kill would |
+| The gateways' tests in simulated time | A program stopped in good order where it had been killed. `Program.Kill` now leaves its folder as a kill at rest would. Another model read that, and found three validators that still stopped cleanly; they are killed too |
 | `TestAnUpdateCannotOmitOrAdd` | An update without its credits, but with their salts |
 
 ## As strict, given the promises that changed on purpose

@@ -21,6 +21,7 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 	simulate(t, "", func(t *testing.T, n simulated) {
 		for _, v := range n.Validators[1:] {
 			v.Settings = []string{"segment_kib=32", "retention.archives=0", "retention.copies=1", "retention.accept_risk_of_loss=true"}
+			v.Kill()
 			v.Start()
 		}
 		payer := n.ready(t, 0, gateway.Config{})
