@@ -591,3 +591,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.
 - [Testing imports above the head](testing-imports-above-the-head.md): a pruned second log that was passed over, and sightings of blocks that were given up.
 - [A withdrawn payment could leave a deposit without its sign](testing-revocations-and-signs.md): a test of revocations and deposits, with one fault mended and two limits left.
+- [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.

@@ -136,11 +136,7 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 		call.Refuse(w, g.noteBehind(p))
 		return
 	}
-	defer func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		v.cancel = nil
-	}()
+	defer g.leave(r.Context().Value(connKey{}).(net.Conn), v)
 	asked := r
 	ctx = context.WithValue(ctx, authorizerKey{}, authorizer(func(scope tokens.Scope) *api.Problem { return g.Authorize(asked, scope) }))
 	ctx = context.WithValue(ctx, pagesKey{}, &pages{of: v.Share})
@@ -181,6 +177,18 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 	}
 	g.visits[c].cancel = cancel
 	return g.visits[c], grant.Name, nil
+}
+
+// leave ends a request. If Reload has cut it off, its answer must not end in good order, or the caller would send
+// another request on a connection that is about to close.
+func (g *Gate) leave(c net.Conn, v *visit) {
+	g.mu.Lock()
+	v.cancel = nil
+	cut := g.visits[c] != v
+	g.mu.Unlock()
+	if cut {
+		_ = c.Close() // Reload may have been first
+	}
 }
 
 // Using holds a resource while serve runs, or refuses the request.
