@@ -8,7 +8,7 @@ Date: 2027-01-09. Commit: 537f0ad. Status: current.
 **Cause.** A comma too many shows in a row's width, unless its writer has also left out an optional cell. The checks looked for that only to the right of the amount.
 
 **Choice.** `internal/runtime/sheet/readings.go` builds each reading of a row in which one comma is inside a cell and one optional cell is left out.
-`internal/service/payfile/commas.go` refuses the row if such a reading is a payment of another amount. No currency is named, and the order of the columns does not matter.
+`internal/service/payfile/commas.go` refuses the row if such a reading is a payment of another amount. The order of the columns does not matter.
 
 | Option | Why not |
 |---|---|
@@ -27,6 +27,12 @@ Four samples were rewritten in about 200 ways, as spreadsheets and people save t
 
 **Cost.** These passed, and now need quotes or semicolons: `950,101`, `950,12 Quay Street`, `950,40 hours overtime`, a file's only numbered reference, and a numbered reference before an amount below 1000.
 A million rows with references such as `INV-1001` are read in about 3 s, as before. With numbered references, each row has other readings to try, which about doubled the time.
+
+**What may follow the decimals.** The first version listed that: a space, a unit without digits, a currency. Two testers each found more that paid 12, such as `12,50-INV7`, `12,50EUR2027` and `12,50kr/2027`.
+The list was on the wrong side, since a form that nobody had thought of was paid. Now up to three digits after the comma are refused whatever follows, and the list holds what is known to be no money:
+a valid date, a percentage, an ordinal, a UUID, a ULID or a long hexadecimal ID. A form that nobody has thought of is refused. `TestADecimalCommaIsRefusedWhateverIsGluedToIt` tries 700 characters there.
+The same reading found `EUR 12,50` under `reference,amount`, which paid 50. The price is that `950,7-11` and `950,-bonus` need quotes; both moved from `TestOrdinaryRowsAreNotAmbiguous` to the test of cures.
+Two readings stay with the ordinary one, because refusing them would refuse everyday files: `12,05/2027` is 12 for May, and `invoice 17,50` under `reference,amount` is 50.
 
 **A padded account in a pain.001** ([654](bug-654-a-padded-account-debited-the-bank.md)) now refuses the whole file, like any other fault. It had been left to the gateway, which could then bar the trimmed copy of what e0575b3 had paid.
 The error now warns of that case. `TestAPaddedAccountBesideABICRefusesTheWholeFile` shows the refusal, and `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` now requires it with a BIC too.

@@ -20,7 +20,7 @@ A model that had written none of them tested them on real processes: four valida
 
 - The keys of a revocation can still be taken through a gateway of 537f0ad, or by another token through a gateway that does not know the first. `--confirm` then fails, and says so. Random bits in the key would end that, but change its form.
 - `--confirm` at another processor's gateway prints a position that means nothing.
-- `12,50-INV7` pays 12, since it has the form of `950,7-11`.
+- `12,50-INV7` paid 12, since it has the form of `950,7-11`. Both are [now refused](ambiguous-rows.md).
 
 ## What held
 

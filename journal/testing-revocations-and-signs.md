@@ -20,7 +20,7 @@ The black-box judge had stopped asking that a revocation be unlinked, and asks t
 
 - One payment can stop a processor's messages until `--forget-lost-identifiers`. The authority must have lost some key, and the processor one that has no deposit.
   The payment takes the sign of those two, even long afterwards, and the release for which the gateway then waits cannot come. The guide says so.
-- `12,50EUR2027`, `12,50EUR_1`, `12,50kr/2027` and `12,50-INV7` pay 12. `950,10TOP-UP` is refused, since TOP is a currency.
+- `12,50EUR2027`, `12,50EUR_1`, `12,50kr/2027` and `12,50-INV7` paid 12, and are [now refused](ambiguous-rows.md). `950,10TOP-UP` is refused, since TOP is a currency.
 
 ## Held
 

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 
@@ -16,31 +18,59 @@ import (
 
 var amountColumn = slices.Index(columns, "amount")
 
-// wholePart is an amount up to its comma.
-const wholePart = `^\p{Sc}?\pZ*(?:\d+|\d{1,3}(?:[.'\pZ]\d{3})+),`
-
 // anyDigits compiles a pattern whose digits may be of any script.
 func anyDigits(pattern string) *regexp.Regexp {
 	return regexp.MustCompile(strings.ReplaceAll(pattern, `\d`, `\p{Nd}`))
 }
 
-var (
-	number = anyDigits(wholePart +
-		`(\d{1,3}(\.\d*)?([^\d\pZ]*([\pZ\t;]|$)|\p{Sc})|\d{3}\.\d\d[^\d.]|[\p{Pd}=]+([\pZ\t;]|$))`)
-	withCode = anyDigits(wholePart + `\d{1,3}([A-Za-z]{3})\b`)
-	noMoney  = anyDigits(`^\d+,\d+(%|(st|nd|rd|th)\b)`)
+const (
+	day   = `(0?[1-9]|[12][0-9]|3[01])`
+	month = `(0?[1-9]|1[0-2])`
+	year  = `(19|20)[0-9]{2}`
 )
 
-// isWritten reports whether a text is an amount as people write it, with a comma before its decimals or its last three digits. Any
-// unit and words may follow, as in 12,50 net pay, and anything after a currency. A date, a UUID, a percentage or an ordinal is not
-// the end of an amount.
-func isWritten(text string) bool {
-	if match := withCode.FindStringSubmatch(text); match != nil {
-		if _, err := currency.ParseISO(match[1]); err == nil {
-			return true
+var (
+	// wholePart is an amount up to its comma, and any letters before it.
+	wholePart = anyDigits(`^[+\p{Pd}−]?(?:\pL{0,3}\p{Sc}|(\pL+)\.?)?\pZ*(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
+	// lastPart is what may follow the comma of an amount, whatever comes next.
+	lastPart = anyDigits(`^(\d{1,3}([^\d]|$)|\d+\pZ*\p{Sc}|\p{Pd}|=(\PL|$))`)
+	// beforeWord is what may follow it if the next word is a currency's code.
+	beforeWord = anyDigits(`^(?:\d+|=)\pZ*([A-Z]{3})\b`)
+	// otherThing has the forms that begin like lastPart and are known to be something else.
+	otherThing = regexp.MustCompile(`^(` + strings.Join([]string{
+		`[0-9]+(%|(st|nd|rd|th)\b)`,
+		`(` + day + `[./-]` + month + `|` + month + `[./-]` + day + `)[./-](` + year + `|[0-9]{2})\b`,
+		month + `[./-]` + year + `\b`,
+		day + `-?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)-?(` + year + `|[0-9]{2})\b`,
+		`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`,
+		`[[:xdigit:]]{24}`,
+		`[0-7][0-9A-HJKMNP-TV-Z]{25}$`, // a ULID
+	}, "|") + `)`)
+)
+
+// currencies has the codes and the short names, such as kr, in capitals. A single letter is too common in references.
+var currencies = sync.OnceValue(func() map[string]bool {
+	names := map[string]bool{"FR": true, "SFR": true, "EURO": true, "EUROS": true}
+	for all := currency.Query(); all.Next(); {
+		names[all.Unit().String()] = true
+		if short := fmt.Sprint(currency.NarrowSymbol(all.Unit())); utf8.RuneCountInString(short) > 1 {
+			names[strings.ToUpper(short)] = true
 		}
 	}
-	return number.MatchString(text) && !noMoney.MatchString(text)
+	delete(names, "RF") // it begins a creditor reference of ISO 11649
+	return names
+})
+
+// isWritten reports whether a text begins with an amount as people write it, with a comma before its decimals or its last three
+// digits. Anything may follow, as in 12,50 net pay or 12,50-INV7, unless what follows the comma is known to be no money.
+func isWritten(text string) bool {
+	whole := wholePart.FindStringSubmatch(text)
+	if whole == nil || whole[1] != "" && !currencies()[strings.ToUpper(whole[1])] {
+		return false
+	}
+	rest := text[len(whole[0]):]
+	word := beforeWord.FindStringSubmatch(rest)
+	return (lastPart.MatchString(rest) || word != nil && currencies()[word[1]]) && !otherThing.MatchString(rest)
 }
 
 // isDigits reports whether a text has digits on both sides of any comma, and nothing else.
