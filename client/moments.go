@@ -50,26 +50,33 @@ func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error)
 	if at, known := c.blocks.timeOf(position); known {
 		return time.Unix(0, at), nil
 	}
-	at, _, err := c.blockOf(ctx, position)
-	return at, err
+	block, err := c.blockOf(ctx, position)
+	return block.time, err
 }
 
 // ProtocolAt returns the protocol under which a position was logged, whoever's it is. It has the errors of TimeOf.
 func (c *Client) ProtocolAt(ctx context.Context, position uint64) (ledger.Protocol, error) {
-	_, protocol, err := c.blockOf(ctx, position)
-	return protocol, err
+	block, err := c.blockOf(ctx, position)
+	return block.protocol, err
 }
 
-func (c *Client) blockOf(ctx context.Context, position uint64) (time.Time, ledger.Protocol, error) {
+// heading is what anyone may know of a block.
+type heading struct {
+	mark     proof.Mark
+	time     time.Time
+	protocol ledger.Protocol
+}
+
+func (c *Client) blockOf(ctx context.Context, position uint64) (heading, error) {
 	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
 	switch reply, err := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }); {
 	case errors.Is(err, ErrForeignEntry):
-		return time.Unix(0, reply.Foreign.Time), reply.Foreign.Protocol, nil
+		return heading{reply.Foreign.Block, time.Unix(0, reply.Foreign.Time), reply.Foreign.Protocol}, nil
 	case errors.Is(err, ErrSendersReceipt):
-		return time.Unix(0, reply.Update.Header.Time), reply.Update.Header.Version, nil
+		return heading{reply.Update.Header.Mark(), time.Unix(0, reply.Update.Header.Time), reply.Update.Header.Version}, nil
 	case err != nil:
-		return time.Time{}, 0, err
+		return heading{}, err
 	default:
-		return time.Unix(0, reply.Receipt.Time), reply.Receipt.Proof.Header.Version, nil
+		return heading{reply.Receipt.Proof.Header.Mark(), time.Unix(0, reply.Receipt.Time), reply.Receipt.Proof.Header.Version}, nil
 	}
 }

@@ -18,13 +18,13 @@ A transaction whose keys are free and whose hash is there gets `PDNG`, with the 
 
 It does not get that payment's status. Two files can differ only in their `PmtInfId`, and `ACSC` for one that was never paid would be worse than `PDNG`.
 
-A gateway with a horizon has dropped the old memos. There the date decides after all, and only for messages that may be older than both the switch and the horizon.
+A gateway with a horizon has dropped the old memos. At first the date decided there after all, and a copy with a new `CreDtTm` was paid. That was called a limit, wrongly: the log has the memos.
+The gateway now reads its own entries again, from the switch back to genesis, and saves the index. It begins at the switch, and not at its horizon, so the cost does not grow with the network's age.
+If the blocks are pruned everywhere, it cannot find out, and leaves pending all that could be a copy. Indexing events as they pass the horizon was not chosen, since folders exist that have passed it.
 
 **Cost.** Nothing on a network that began with protocol 5 or later. Elsewhere, 16 bytes of memory for each old message that was paid or held. After each start, the first new transaction without a UETR waits for a
 bisection of the log, and for one reading of the old events. That was not measured on a large history.
 
-**Limit.** At a gateway with a horizon, a copy that also has a new `CreDtTm` is paid. It cannot be told from a new file there.
-
-**Tests.** `TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace` has the real e0575b3 pay seven kinds of padded message, and sends each trimmed, with other space, and with a new date.
+**Tests.** `TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace` has the real e0575b3 pay seven kinds of padded message, and sends each trimmed, with other space, and with a new date, also to a gateway with a horizon, whose file is absent, sound and damaged in turn.
 It replaces the part "never sent padded again" of `TestWhatAnOlderReleasePaidWithAPaddedAccountIsNotPaidOnceTrimmed`.
 That part stood in for the old release with a JSON transfer under the padded key, which had no memo and another amount, and so was like nothing that a release has logged for a message.

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
@@ -113,12 +115,15 @@ func TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace(t *t
 	}
 	n.modernise(t)
 	balances := b.balances(t, 3)
+	isHeldBack := func(at *api.Caller, again string, i int) {
+		report, _ := b.exchange(t, at, messages+"?wait=20s", []byte(again))
+		if said := report.all("TxSts|AddtlInf"); !strings.HasPrefix(said, "PDNG") || !strings.Contains(said, fmt.Sprintf("position %d.", first[i])) {
+			t.Errorf("a copy with another %s gets %s", cases[i].name, said)
+		}
+	}
 	for i, c := range cases {
 		for _, again := range []string{c.message, padded(i, "  "), dated(c.message, time.Now())} {
-			report, _ := b.exchange(t, b.payer, messages+"?wait=2s", []byte(again))
-			if said := report.all("TxSts|AddtlInf"); !strings.HasPrefix(said, "PDNG") || !strings.Contains(said, fmt.Sprintf("position %d.", first[i])) {
-				t.Errorf("a copy with another %s gets %s", c.name, said)
-			}
+			isHeldBack(b.payer, again, i)
 		}
 		if c.name != "Id" {
 			want(t, "the copy with the same "+c.name, b.begin(t, b.payer, padded(i, " ")), first[i])
@@ -133,9 +138,23 @@ func TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace(t *t
 	short := b.another(t, &b.Gateways[0], "--standby", "--horizon=5s", "--keep-undated", "--save-records=1000", "--save-every=500ms")
 	awaitPath(t, callerOf(short), "/readyz")
 	outgrow(t, callerOf(short), 0, first[len(first)-1])
-	want(t, "a copy beyond a horizon", b.send(t, callerOf(short), dated(cases[0].message, began)).statuses(), "PDNG NARR")
-	fresh := dated(file("M6", "E"), time.Now().Add(time.Minute))
-	want(t, "a later file there", b.send(t, callerOf(short), fresh).statuses(), "ACSC")
+	later := time.Now().Add(time.Hour)
+	for round, file := range []string{"absent", "sound", "damaged"} {
+		balances := b.balances(t, 3)
+		for i, c := range cases {
+			for _, date := range []time.Time{began, later} {
+				isHeldBack(callerOf(short), dated(c.message, date), i)
+			}
+		}
+		want(t, "the balances, when the index's file is "+file, b.balances(t, 3), balances)
+		want(t, "a new file with an old date", b.send(t, callerOf(short), dated(smallFile(fmt.Sprint("N", round), "P", "E"), began)).statuses(), "ACSC")
+		n.Kill(&short.Process)
+		if path := filepath.Join(short.DataDir, "old-payments"); file == "sound" {
+			must(t, os.Truncate(path, 32+16))
+		}
+		n.Restart(&short.Process)
+		awaitPath(t, callerOf(short), "/readyz")
+	}
 }
 
 func dated(message string, at time.Time) string {

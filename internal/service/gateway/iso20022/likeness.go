@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -57,12 +56,4 @@ func LoggedLikeness(e *ledger.Entry, d *Details) Likeness {
 // Likenesses returns each LoggedLikeness that a copy of the transaction can have.
 func (t *Transaction) Likenesses() []Likeness {
 	return []Likeness{likenessOf(&t.Entry, t.message, t.creditor, t.IDs), visibleLikeness(&t.Entry)}
-}
-
-// MayPredate reports whether the transaction's message may have been made by a time, if its sender's clock is about right.
-func (t *Transaction) MayPredate(at time.Time) bool {
-	if !t.created.zoned {
-		at = at.Add(widestZone)
-	}
-	return !t.created.After(at.Add(imminent))
 }

@@ -1,14 +1,18 @@
 package messages
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
-	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -16,7 +20,8 @@ import (
 
 // Before protocol 5, a gateway may have hashed a transaction's identifiers with the space around them, and claimed no other key. A copy
 // with other space has other keys, and no search can try all space. But the old entry's memo has the identifiers. So a transaction whose
-// keys are free is also looked for, by its likeness, among all that the processor had sent by then.
+// keys are free is also looked for, by its likeness, among all that the processor had sent by then. What lies beyond a horizon is read from
+// the log. Nothing that a message says of its own age counts, since a file that is exported again has a new date.
 
 // oldPayments is that index. A gateway builds it when it first needs it, and it never changes afterwards.
 type oldPayments struct {
@@ -28,8 +33,11 @@ type oldPayments struct {
 	read      uint64 // how far the history is indexed
 	all       []oldPayment
 	whole     bool
-	// forgotten is the time up to which the history's horizon may have hidden some, or zero.
-	forgotten time.Time
+	// forgotten, if not nil, reads those that the history's horizon hides.
+	forgotten *client.Rereading
+	gone      bool // validators have pruned some of those, so any transaction may be a copy
+	coarse    bool // some memo could not be read
+	file      string
 }
 
 type oldPayment struct {
@@ -68,9 +76,9 @@ func (o *oldPayments) judge(t *iso20022.Transaction) *iso20022.Status {
 				"If it is another payment, give only this one a UETR, or a new EndToEndId and any TxId or RtrId."))
 		}
 	}
-	if !o.forgotten.IsZero() && t.MayPredate(o.forgotten) {
-		return new(iso20022.Undecided("This is not submitted, since an older release may have logged it with other space around its identifiers.",
-			"Send it to a gateway that has no horizon. If you know that it is new, give it the present CreDtTm."))
+	if returnsNew := t.Entry.Returns > o.low && t.Entry.Returns != unknownEnd; o.gone && !returnsNew {
+		return new(iso20022.Undecided("This is not submitted, since an older release may have logged it in blocks that validators have pruned.",
+			"Send it to a gateway that has no horizon. If you know that it is a new payment, give it a UETR."))
 	}
 	return nil
 }
@@ -86,7 +94,7 @@ func (s *Service) indexOldPayments(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if o.whole {
+	if o.whole = o.whole || !o.begun && s.loadOldPayments(); o.whole {
 		return nil
 	}
 	last, err := s.lastOldPosition(ctx)
@@ -96,8 +104,14 @@ func (s *Service) indexOldPayments(ctx context.Context) error {
 	for err == nil && o.read < last {
 		err = cmp.Or(s.indexPage(ctx, last), ctx.Err())
 	}
+	if err == nil && o.forgotten != nil {
+		if err = o.forgotten.Finish(ctx, s.indexOldEntry); errors.Is(err, client.ErrGone) {
+			o.gone, err = true, nil
+		}
+	}
 	if o.whole = err == nil; o.whole {
 		slices.SortFunc(o.all, byLikeness)
+		s.saveOldPayments()
 	}
 	return err
 }
@@ -129,32 +143,63 @@ func (s *Service) indexPage(ctx context.Context, last uint64) error {
 	o := &s.old
 	events, through, err := s.History.Events(o.read, pageEvents)
 	if errors.As(err, new(*history.BeyondHorizon)) {
-		floor := s.History.Floor()
-		at, err := s.Client.TimeOf(ctx, min(floor, last))
-		if errors.Is(err, client.ErrGone) { // a later time is as safe
-			at, err = s.Client.TimeOf(ctx, min(s.Client.Roster().NextPosition(last), s.Client.Progress().Position))
-		}
-		if errors.Is(err, client.ErrNotFound) { // a restart order has left it out
-			at, err = time.Unix(0, s.Client.Progress().Time), nil
-		}
-		if err == nil {
-			o.forgotten, o.read = at, floor
-		}
-		return err
+		o.all, o.read = nil, min(s.History.Floor(), last)
+		o.forgotten = s.Client.Reread(o.read)
+		return nil
 	} else if err != nil {
 		return err
 	}
 	for i := range events {
-		e := &events[i]
-		if e.Position > last || e.Processor != s.Processor || e.Kind != ledger.Transfer || e.IsNotice() {
-			continue
-		}
-		if details, read := s.decrypt(&e.Entry, e.Position, s.Processor, e.To.Processor); read {
-			o.all = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, &details), e.Position})
-		} else if s.mayHoldDetails(*e) {
-			o.all = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, nil), e.Position})
-		}
+		s.indexOldEntry(&events[i])
 	}
 	o.read = through
 	return nil
+}
+
+func (s *Service) indexOldEntry(e *ledger.Logged) {
+	o := &s.old
+	if e.Position > o.low || e.Processor != s.Processor || e.Kind != ledger.Transfer || !e.Outcome.Succeeded() || e.IsNotice() {
+		return
+	}
+	if details, read := s.decrypt(&e.Entry, e.Position, s.Processor, e.To.Processor); read {
+		o.all = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, &details), e.Position})
+	} else if s.mayHoldDetails(*e) {
+		o.all, o.coarse = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, nil), e.Position}), true
+	}
+}
+
+// oldPaymentBytes is what one takes in the index's file, after a checksum. The file only saves reading the log again.
+const oldPaymentBytes = 8 + 8
+
+func (s *Service) withChecksum(records []byte) []byte {
+	sum := canon.Sum("old payments", s.Network[:], binary.BigEndian.AppendUint16(nil, uint16(s.Processor)), records)
+	return append(sum[:], records...)
+}
+
+// saveOldPayments keeps an index that has taken a reading of the log, unless another reading might give a better one.
+func (s *Service) saveOldPayments() {
+	o := &s.old
+	if o.forgotten == nil || o.gone || o.coarse {
+		return
+	}
+	var records []byte
+	for _, p := range o.all {
+		records = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(records, uint64(p.likeness)), p.position)
+	}
+	if err := durable.WriteFile(o.file, s.withChecksum(records), 0o600); err != nil {
+		s.Logger.Warn("the index of older releases' payments cannot be saved, so the next start reads the log again", "error", err)
+	}
+}
+
+// loadOldPayments reports whether the file is sound.
+func (s *Service) loadOldPayments() bool {
+	file, _ := os.ReadFile(s.old.file)
+	records := file[min(len(file), len(canon.Hash{})):]
+	if !bytes.Equal(file, s.withChecksum(records)) {
+		return false
+	}
+	for r := range slices.Chunk(records, oldPaymentBytes) {
+		s.old.all = append(s.old.all, oldPayment{iso20022.Likeness(binary.BigEndian.Uint64(r)), binary.BigEndian.Uint64(r[8:])})
+	}
+	return true
 }

@@ -3,6 +3,7 @@
 package messages
 
 import (
+	"path/filepath"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/escrow"
@@ -28,11 +29,11 @@ type Service struct {
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
 // the directory lists for it.
-func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []AccountRange, directory iso20022.Directory) *Service {
+func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []AccountRange, directory iso20022.Directory, dataDir string) *Service {
 	scheme := iso20022.SchemeOf(v.Genesis)
 	scheme.Directory = directory
 	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}
-	s.old.turn = make(chan struct{}, 1)
+	s.old.turn, s.old.file = make(chan struct{}, 1), filepath.Join(dataDir, "old-payments")
 	return s
 }
 

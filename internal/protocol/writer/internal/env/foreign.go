@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Foreign is the positions of one block to which the processor is no party.
@@ -12,6 +13,7 @@ type Foreign struct {
 	Except         []uint64 // ascending
 	Time           int64    // the block's
 	Protocol       ledger.Protocol
+	Block          proof.Mark
 }
 
 // Has reports whether a position is one of them.

@@ -27,6 +27,9 @@ func (r *Review) Step(floor uint64, visit func(*proof.Update)) {
 // Height returns that of the highest block that has not been visited.
 func (r *Review) Height() uint64 { return r.at.Height }
 
+// Mark returns that block's.
+func (r *Review) Mark() proof.Mark { return r.at }
+
 // Position returns the position after which every entry has been visited.
 func (r *Review) Position() uint64 { return r.at.Position }
 
