@@ -24,6 +24,8 @@ type sightings struct {
 	tasks   []*task  // of the last look
 	above   Span     // what that has left above the highest block that it found, or zero
 	seen    []sighting
+
+	landings landings // which share the fetcher
 }
 
 type sighting struct {
@@ -38,6 +40,10 @@ type sighting struct {
 func (s *sightings) highest(r *Replica, span Span) (best *proof.Mark) {
 	if r.books.Roster.Genesis.Protocol >= ledger.Protocol6 {
 		return nil
+	}
+	landing := s.landings.highest(r, span)
+	if landing != nil {
+		span.First = landing.Height + 1
 	}
 	unseen := span
 	s.seen = slices.DeleteFunc(s.seen, func(seen sighting) bool {
@@ -57,7 +63,7 @@ func (s *sightings) highest(r *Replica, span Span) (best *proof.Mark) {
 	if best == nil && unseen.First <= unseen.Last && (s.wanted == Span{} || r.random.IntN(2) == 0) { // each hole gets its turn
 		s.wanted = unseen
 	}
-	return best
+	return cmp.Or(best, landing)
 }
 
 // convinces reports whether one of the givers must be honest, by a roster's bound on liars.
@@ -66,7 +72,7 @@ func (s *sighting) convinces(roster *ledger.Roster) bool {
 	return len(kept) > ledger.Faults(len(roster.Fleet))
 }
 
-func (s *sightings) idle() bool { return idle(s.fetcher) && s.wanted == Span{} }
+func (s *sightings) idle() bool { return idle(s.fetcher) && s.wanted == Span{} && !s.landings.wanted }
 
 func (s *sightings) step(r *Replica, now time.Time, pace int) {
 	if s.idle() && len(s.seen) == 0 {
@@ -74,6 +80,7 @@ func (s *sightings) step(r *Replica, now time.Time, pace int) {
 	} else if s.fetcher == nil {
 		s.fetcher, s.tasks = newFetcher(r, 1, backfillTries), nil
 	}
+	s.landings.look(r, s.fetcher)
 	if s.look(r, now); !idle(s.fetcher) {
 		s.fetcher.step(now, pace)
 	}
