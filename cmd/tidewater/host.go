@@ -176,21 +176,25 @@ func (c *hostStatusCommand) Run(ctx context.Context, host *hostCommand, out *out
 }
 
 type hostChooseCommand struct {
-	PerCommittee int  `required:"" xor:"how" help:"This many at random from each committee, as they sit now."`
-	Count        int  `required:"" xor:"how" help:"This many at random from all."`
-	Operators    int  `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
-	Minority     bool `required:"" xor:"how" help:"As many as each committee tolerates, with the seal's leader. Every validators' machine gives the same list."`
-	Quarter      bool `required:"" xor:"how" help:"A quarter of all, in the same way."`
-	SealLeader   bool `required:"" xor:"how" help:"The seal's leader alone."`
+	PerCommittee int    `required:"" xor:"how" help:"This many at random from each committee, as they sit now."`
+	Count        int    `required:"" xor:"how" help:"This many at random from all."`
+	Operators    int    `required:"" xor:"how" help:"All of the first N operators. The network need not run."`
+	Minority     bool   `required:"" xor:"how" help:"As many as each committee tolerates, with the seal's leader. Every validators' machine gives the same list."`
+	Quarter      bool   `required:"" xor:"how" help:"A quarter of all, in the same way."`
+	SealLeader   bool   `required:"" xor:"how" help:"The seal's leader alone."`
+	Region       string `required:"" xor:"how" help:"All of this region. The network need not run."`
 
 	Draw uint64 `help:"With --minority or --quarter, each number gives another list."`
 }
 
 func (c *hostChooseCommand) choose(ctx context.Context, dir devnet.Dir) ([]ledger.ValidatorID, error) {
-	if c.Operators != 0 {
+	if c.Operators != 0 || c.Region != "" {
 		g, err := dir.ReadGenesis()
 		if err != nil {
 			return nil, err
+		}
+		if c.Region != "" {
+			return devnet.InRegion(g, c.Region)
 		}
 		return devnet.OperatedBy(g, c.Operators)
 	}

@@ -95,6 +95,26 @@ func TestBackPressureCountsAsWaiting(t *testing.T) {
 	}
 }
 
+func TestOnlyTheRowsOfAnOverloadAreTurnedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeLedger{positions: map[ledger.Key]uint64{}}
+		f.overloaded = func() bool { return time.Now().Second() >= 3 && time.Now().Second() < 6 }
+		overload := load.Overload{Span: result.Span{From: 2 * time.Second, To: 5 * time.Second}, Rate: 1000}
+		profile := load.Profile{Rate: 100, Duration: 10 * time.Second, Burst: 1, Overloads: []load.Overload{overload}}
+		source := load.NewGenerator(profile, []uint32{2}, 1, []ledger.ProcessorID{0})
+		r, err := Run(t.Context(), Config{Source: source, Senders: []Sender{f}, Drain: 5 * time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s := r.Summarize(result.Span{}); s.Err() != nil || s.TurnedAway < 2000 || s.TurnedAway > 2003 || s.Committed+s.TurnedAway != 3700 {
+			t.Errorf("%+v", s)
+		}
+		if s := r.Summarize(result.Span{From: 5 * time.Second}); s.TurnedAway != 0 || !near(s.Max, 1100) {
+			t.Errorf("after the overload: %+v", s)
+		}
+	})
+}
+
 func TestAQuietScheduleIsNoGap(t *testing.T) {
 	s := runFake(t, new(fakeLedger), "0,1,0:0,0:1,5\n9000000,2,0:0,0:1,5\n").Summarize(result.Span{})
 	if s.Err() != nil || !near(s.LongestGap, 100) {

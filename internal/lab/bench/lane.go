@@ -61,8 +61,10 @@ func (l *lane) send() (sent int) {
 			l.deliver(answer{row: &rows[i], at: l.clock(), Result: result})
 		})
 		switch {
-		case errors.Is(err, client.ErrOverloaded):
+		case errors.Is(err, client.ErrOverloaded) && !rows[0].Excess:
 			return sent
+		case errors.Is(err, client.ErrOverloaded):
+			rows = l.turnAway(rows)
 		case err != nil && len(rows) > 1: // narrow down the row at fault, which must not take others with it
 			size = len(rows) / 2
 			continue
@@ -75,6 +77,17 @@ func (l *lane) send() (sent int) {
 		}
 	}
 	return sent
+}
+
+// turnAway gives up the first rows, as far as they are of an overload, and returns those.
+func (l *lane) turnAway(rows []load.Row) []load.Row {
+	for i := range rows {
+		if !rows[i].Excess {
+			return rows[:i]
+		}
+		l.deliver(answer{row: &rows[i], refusal: client.ErrOverloaded})
+	}
+	return rows
 }
 
 func (l *lane) deliver(a answer) {

@@ -77,6 +77,10 @@ func (r *recorder) noteGap(end time.Duration) {
 
 func (r *recorder) record(t track, a *answer) {
 	p := t.processor
+	if errors.Is(a.refusal, client.ErrOverloaded) {
+		result.At(&p.Seconds, a.row.At).TurnedAway++
+		return
+	}
 	if a.Status == client.Pending {
 		r.result.Complain("transfer %v from %v got no answer: %v", a.row.Key, a.row.From, cmp.Or(a.refusal, errGivenUp))
 		return

@@ -3,10 +3,12 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -31,6 +33,7 @@ func Sample(ctx context.Context, d devnet.Dir, interval time.Duration) (*result.
 		return nil, fmt.Errorf("sampling needs /proc: %w", err)
 	}
 	host, s := &result.Host{Name: cmp.Or(plan.Host, "local")}, sampler{system: system, group: group, patience: interval * 3 / 4}
+	s.counted = map[ledger.ValidatorID]*devnet.Intake{}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for before := s.read(ctx); ; {
@@ -51,6 +54,8 @@ type sampler struct {
 	running []*devnet.Process
 	// patience is how long a validator may take to say that it votes. A paused one must not delay samples.
 	patience time.Duration
+	// counted is the last that each validator has said, so that a paused one's bytes are counted once it answers again.
+	counted map[ledger.ValidatorID]*devnet.Intake
 }
 
 // reading holds counters, which a Sample has the growth of, and gauges.
@@ -81,17 +86,53 @@ func (s *sampler) read(ctx context.Context) reading {
 	if r.Running = len(r.cpu); r.Running < len(s.running) {
 		s.running = nil // look for them again next time
 	}
-	if stat, err := s.system.Stat(); err == nil {
-		cpu := stat.CPUTotal
-		r.HostCPU = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-	}
+	r.HostCPU = s.hostCPU()
 	if devices, err := s.system.NetDev(); err == nil {
 		r.Received, r.Sent = traffic(devices)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	r.Voting, r.Complete = devnet.CountReady(ctx, s.group)
+	var asked sync.WaitGroup
+	asked.Go(func() { r.Voting, r.Complete = devnet.CountReady(ctx, s.group) })
+	asked.Go(func() { r.Sealed, r.Messages = s.intake(ctx) })
+	asked.Wait()
 	return r
+}
+
+// hostCPU adds up the cores that this process may use, so that each of the machines that one stands in for has its own figure.
+func (s *sampler) hostCPU() (seconds float64) {
+	stat, statErr := s.system.Stat()
+	self, selfErr := s.system.Self()
+	status, err := self.NewStatus()
+	if errors.Join(statErr, selfErr, err) != nil {
+		return 0
+	}
+	for _, core := range status.CpusAllowedList {
+		cpu := stat.CPU[int64(core)]
+		seconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+	}
+	return seconds
+}
+
+// intake returns what the validators have sealed and received since they last said so.
+func (s *sampler) intake(ctx context.Context) (sealed uint64, messages map[string]uint64) {
+	messages = map[string]uint64{}
+	for i, now := range devnet.Intakes(ctx, s.group) {
+		if now == nil {
+			continue
+		}
+		before := s.counted[s.group[i].ID]
+		if s.counted[s.group[i].ID] = now; before == nil || now.Started != before.Started {
+			before = new(devnet.Intake)
+		}
+		sealed += now.Sealed - before.Sealed
+		for kind, bytes := range now.Messages {
+			if bytes > before.Messages[kind] {
+				messages[kind] += bytes - before.Messages[kind]
+			}
+		}
+	}
+	return sealed, messages
 }
 
 func (r reading) since(before reading) result.Sample {

@@ -16,7 +16,9 @@ import (
 
 // prober asks processes about themselves. A paused one accepts connections and says nothing, hence the
 // timeout.
-var prober = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DialContext: dial.Context, IdleConnTimeout: 5 * time.Second}}
+var prober = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{
+	DialContext: dial.Context, IdleConnTimeout: 5 * time.Second, DisableCompression: true,
+}}
 
 func get(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -46,4 +47,17 @@ func victims(plan *node.Plan, draw uint64, count func(committee, size int) int) 
 	}
 	slices.Sort(chosen)
 	return chosen
+}
+
+// InRegion lists the founding validators of a region.
+func InRegion(g *ledger.Genesis, region string) (ids []ledger.ValidatorID, err error) {
+	for id, v := range g.Validators {
+		if v.Region == region {
+			ids = append(ids, ledger.ValidatorID(id))
+		}
+	}
+	if ids == nil {
+		return nil, fmt.Errorf("no validator is in region %q", region)
+	}
+	return ids, nil
 }

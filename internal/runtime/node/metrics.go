@@ -16,6 +16,7 @@ const prefix = "tidewater_"
 type metrics struct {
 	registry          *prometheus.Registry
 	slots, events     *prometheus.CounterVec
+	sealed            prometheus.Counter
 	turn, fsync, wait prometheus.Histogram
 }
 
@@ -35,6 +36,7 @@ func newMetrics(n *node) *metrics {
 		registry: registry,
 		slots:    counters("slots_total", "Sealed slots, by committee and kind: batch, fence or withheld. Passed slots are not counted.", "committee", "kind"),
 		events:   counters("events_total", "Things that the protocol did or noticed, by kind.", "kind"),
+		sealed:   with.NewCounter(prometheus.CounterOpts{Name: prefix + "sealed_bytes_total", Help: "Bytes of the bundles that were sealed and not skipped."}),
 		turn:     histogram("step_seconds", "Time that the core took over its waiting inputs and one step.", 20e-6, 5),
 		fsync:    histogram("fsync_seconds", "Time to make the write-ahead log durable.", 100e-6, 10),
 		wait:     histogram("seal_wait_seconds", "Time from when a block's first batch was due until its seal.", 10e-3, 20),
@@ -51,6 +53,7 @@ func newMetrics(n *node) *metrics {
 func (m *metrics) countBlock(b Block) {
 	for _, slot := range b.Slots {
 		m.slots.WithLabelValues(strconv.Itoa(int(slot.Committee)), slot.Kind).Inc()
+		m.sealed.Add(float64(slot.Bytes))
 	}
 }
 

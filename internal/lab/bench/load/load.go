@@ -14,6 +14,8 @@ type Row struct {
 	Key      ledger.Key
 	From, To ledger.Account
 	Amount   int64
+	// Excess marks a row of an Overload. If its client has no room for it, it is turned away, and does not wait.
+	Excess bool
 }
 
 // Terms are the optional fields that every transfer of a run has. They depend on nothing but a row's key, so that a

@@ -36,8 +36,8 @@ const heading = "# processors=60 accounts=150000000 opening_balance=0\r\nat_us,k
 func TestTrace(t *testing.T) {
 	trace, rows, err := readTrace(heading + "5,17,0:4,3:9,250\r\n\n# remark\n5,00000000-0000-0000-0000-000000000012,1:0,0:0,1")
 	want := []Row{
-		{5 * time.Microsecond, ledger.KeyOf(17), ledger.Account{Index: 4}, ledger.Account{Processor: 3, Index: 9}, 250},
-		{5 * time.Microsecond, ledger.KeyOf(18), ledger.Account{Processor: 1}, ledger.Account{}, 1},
+		{5 * time.Microsecond, ledger.KeyOf(17), ledger.Account{Index: 4}, ledger.Account{Processor: 3, Index: 9}, 250, false},
+		{5 * time.Microsecond, ledger.KeyOf(18), ledger.Account{Processor: 1}, ledger.Account{}, 1, false},
 	}
 	if err != nil || !slices.Equal(rows, want) || *trace.Processors != 60 || *trace.Accounts != 150e6 || *trace.OpeningBalance != 0 {
 		t.Fatalf("rows %v, error %v", rows, err)
@@ -99,6 +99,30 @@ func TestSurgeDoublesTenSeconds(t *testing.T) {
 	}
 	if thirds != [3]int{1000, 2000, 1000} {
 		t.Error(thirds)
+	}
+}
+
+func TestAnOverloadReplacesTheRateAndMarksItsRows(t *testing.T) {
+	profile := Profile{Rate: 100, Duration: 30 * time.Second, Burst: 2, Overloads: make([]Overload, 1)}
+	if err := profile.Overloads[0].UnmarshalText([]byte("10s..20s=1000")); err != nil {
+		t.Fatal(err)
+	}
+	rows, _ := readAll(NewGenerator(profile, []uint32{2, 2}, 2, []ledger.ProcessorID{0}))
+	excess := 0
+	for _, row := range rows {
+		if row.Excess != (row.At/(10*time.Second) == 1) {
+			t.Fatalf("%+v", row)
+		} else if row.Excess {
+			excess++
+		}
+	}
+	if want := int(10 * Rates(1000, 2)[0]); excess < want-1 || excess > want+1 {
+		t.Errorf("the first processor offered %d rows in the overload, not %d", excess, want)
+	}
+	for _, bad := range []string{"", "10s..20s", "10s..20s=0", "10s..20s=NaN", "20s..10s=5", "=5"} {
+		if new(Overload).UnmarshalText([]byte(bad)) == nil {
+			t.Errorf("%q is taken for an overload", bad)
+		}
 	}
 }
 

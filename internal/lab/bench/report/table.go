@@ -14,9 +14,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 )
 
-// window is how long after a fault the table looks.
-const window = 10 * time.Second
-
 // Table is what all machines have left of one run of scripts/faults.sh.
 type Table struct {
 	*result.Result
@@ -110,27 +107,12 @@ func (t *Table) String() string {
 	if err := t.Complete(); err != nil {
 		fmt.Fprintf(&table, "**This was not the whole load:** %v.\n\n", err)
 	}
-	table.WriteString("| Row | Seconds | p99 of the first 10 s | Of the worst 10 s | p50 | p99 | Worst processor | Committed a second " +
-		"| First receipts, s | New leaders of the seal | Of committees |\n" + strings.Repeat("|---", 11) + "|\n")
+	fmt.Fprintf(&table, "| %s |\n%s|\n", strings.Join(headings, " | "), strings.Repeat("|---", len(headings)))
 	changes := slices.DeleteFunc(slices.Clone(t.changes), t.byVictim).distinct()
 	for _, r := range t.rows {
-		// A fault also hits the transfers that are under way, so the second before it belongs to its row.
-		hit := result.Span{From: max(r.From-time.Second, 0), To: r.To}
-		if r.To < t.Duration {
-			hit.To -= time.Second
-		}
-		var first, worst result.Millis
-		for from := hit.From; from == hit.From || from+window <= hit.To; from += time.Second {
-			worst = max(worst, t.Summarize(result.Span{From: from, To: min(from+window, hit.To)}).P99)
-			if from <= r.From {
-				first = worst
-			}
-		}
-		whole, own := t.Summarize(hit), changes.between(t.Start.Add(r.From), t.Start.Add(r.To))
-		fmt.Fprintf(&table, "| %s | %.0f to %.0f | %v | %v | %v | %v | %v | %.0f | %s | %d | %d |\n", r.name, r.From.Seconds(), r.To.Seconds(),
-			first, worst, whole.P50, whole.P99, whole.WorstProcessorP99, whole.CommittedPerS, t.firstReceipts(r),
-			own.count(sealView), own.count(committeeView))
-		fmt.Fprintf(&details, "\n%s, by the second:\n%s%s", r.name, t.bySecond(r), own.reasons())
+		own, intake := changes.between(t.Start.Add(r.From), t.Start.Add(r.To)), t.intake(r.Span)
+		fmt.Fprintf(&table, "| %s |\n", strings.Join(t.cells(r, intake, own), " | "))
+		fmt.Fprintf(&details, "\n%s, by the second:\n%s%s%s", r.name, t.bySecond(r), intake.byKind(), own.reasons())
 		if len(r.draws) > 1 {
 			fmt.Fprintf(&details, "  Machines drew %d different lists of victims, so a committee may have lost too many.\n", len(r.draws))
 		}
@@ -142,16 +124,6 @@ func (t *Table) String() string {
 func (t *Table) byVictim(c change) bool {
 	at := c.at.Sub(t.Start)
 	return slices.ContainsFunc(t.rows, func(r *row) bool { return at >= r.From && at < r.To && r.victims[c.by] })
-}
-
-// firstReceipts returns the seconds within which a row's first receipts came.
-func (t *Table) firstReceipts(r *row) string {
-	for i, arrivals := range t.Arrivals[min(int(r.From.Seconds()), len(t.Arrivals)):] {
-		if arrivals.Committed > 0 {
-			return strconv.Itoa(i + 1)
-		}
-	}
-	return "none"
 }
 
 func (t *Table) bySecond(r *row) string {
@@ -176,8 +148,8 @@ func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage)
 	var machines []int
 	used, count := map[bool]float64{}, map[bool]float64{}
 	for _, host := range t.Hosts {
-		i, _ := slices.BinarySearchFunc(host.Samples, t.Start.Add(second+time.Second/2), func(s result.Sample, at time.Time) int { return s.Time.Compare(at) })
-		if i == len(host.Samples) || host.Samples[i].Seconds <= 0 {
+		i, ok := t.sampleOf(host, second)
+		if !ok {
 			continue
 		}
 		s := &host.Samples[i]
@@ -195,4 +167,10 @@ func (t *Table) usageAt(second time.Duration, victims map[string]bool) (u usage)
 	}
 	u.victim, u.other = int(used[true]/max(count[true], 1)), int(used[false]/max(count[false], 1))
 	return u
+}
+
+// sampleOf finds the sample that covers the middle of a second.
+func (t *Table) sampleOf(host *result.Host, second time.Duration) (i int, ok bool) {
+	i, _ = slices.BinarySearchFunc(host.Samples, t.Start.Add(second+time.Second/2), func(s result.Sample, at time.Time) int { return s.Time.Compare(at) })
+	return i, i < len(host.Samples) && host.Samples[i].Seconds > 0
 }

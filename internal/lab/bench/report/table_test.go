@@ -59,6 +59,35 @@ func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) 
 	}
 }
 
+func TestARowHasItsLaterWaitsItsWorstAndQuietProcessorsAndItsBytes(t *testing.T) {
+	start, host := time.Unix(1e9, 0), &result.Host{Name: "a"}
+	busy, small, quiet := &result.Processor{ID: 0}, &result.Processor{ID: 1}, &result.Processor{ID: 2}
+	add := func(p *result.Processor, count uint64, millis int64) {
+		p.Seconds = append(p.Seconds, result.Second{Offered: count, Waits: result.Histogram{millis * 1000: count}})
+	}
+	for second := range 30 {
+		add(busy, 1000, map[int]int64{5: 900, 22: 300}[second]+100)
+		add(small, 2, map[int]int64{17: 1900}[second]+100)
+		add(quiet, 1, 70)
+		host.Samples = append(host.Samples, result.Sample{
+			Time: start.Add(time.Duration(second+1) * time.Second), Seconds: 1, Voting: 4, Sealed: 100, Messages: map[string]uint64{"Submit": 50, "Proposal": 75},
+		})
+	}
+	table := Table{
+		Result: &result.Result{Start: start, Duration: 30 * time.Second, Processors: []*result.Processor{busy, small, quiet}, Hosts: []*result.Host{host}},
+		rows:   []*row{{name: "twice", Span: result.Span{From: 5 * time.Second, To: 30 * time.Second}}},
+	}
+	cells := table.cells(table.rows[0], table.intake(table.rows[0].Span), nil)
+	for heading, want := range map[string]string{
+		"Of the worst 10 s": "1000 ms", "From 10 s on": "400 ms", "Worst processor": "2000 ms", "Quiet processors": "70 ms",
+		"Bytes received for each sealed": "1.25", "Voting at its end": "4",
+	} {
+		if got := cells[slices.Index(headings, heading)]; got != want {
+			t.Errorf("%s: %s, not %s", heading, got, want)
+		}
+	}
+}
+
 func TestOneIdleSecondHidesNoHostThatGaveUp(t *testing.T) {
 	p := &result.Processor{Seconds: slices.Repeat([]result.Second{{Offered: 100}}, 30)}
 	p.Seconds[7].Offered = 0

@@ -24,12 +24,15 @@ type Sample struct {
 
 	CPU        float64 `json:"cpu_s"`         // of all validators
 	BusiestCPU float64 `json:"busiest_cpu_s"` // of any one
-	HostCPU    float64 `json:"host_cpu_s"`    // of the whole machine, its network stack included
+	HostCPU    float64 `json:"host_cpu_s"`    // of all the cores that they may use, with the network stack
 	LargestRSS uint64  `json:"largest_rss"`
 	Received   uint64  `json:"received"` // bytes, on all of the machine's interfaces
 	Sent       uint64  `json:"sent"`
 
 	MillisOf map[ledger.ValidatorID]int `json:"cpu_ms_of,omitempty"` // each validator's CPU
+	// These are sums over the validators, in bytes: of the bundles that they have sealed, and of their incoming messages by kind.
+	Sealed   uint64            `json:"sealed,omitzero"`
+	Messages map[string]uint64 `json:"messages,omitempty"`
 }
 
 // Cost is what a running validator used, on average unless the name says otherwise.
@@ -57,7 +60,7 @@ func (r *Result) cost(span Span) *Cost {
 	for _, host := range r.Hosts {
 		for _, s := range host.Samples {
 			middle := s.Time.Sub(r.Start) - time.Duration(s.Seconds/2*float64(time.Second))
-			if s.Running == 0 || s.Seconds <= 0 || !r.Start.IsZero() && !span.holds(middle) {
+			if s.Running == 0 || s.Seconds <= 0 || !r.Start.IsZero() && !span.Holds(middle) {
 				continue
 			}
 			total += s.Seconds * float64(s.Running)

@@ -61,6 +61,8 @@ type Processor struct {
 type Second struct {
 	Offered uint64    `json:"offered,omitzero"`
 	Waits   Histogram `json:"waits,omitempty"`
+	// TurnedAway counts those of an overload for which the client had no room. They wait for ever, and are not missing.
+	TurnedAway uint64 `json:"turned_away,omitzero"`
 }
 
 // Arrivals describes the receipts that came in one second, leaving out those of repeated keys.

@@ -55,9 +55,10 @@ func (s Span) String() string {
 // Whole reports whether the span leaves nothing out.
 func (s Span) Whole() bool { return s == Span{} }
 
-func (s Span) holds(t time.Duration) bool { return t >= s.From && (s.To == 0 || t < s.To) }
+// Holds reports whether a time is within the span.
+func (s Span) Holds(t time.Duration) bool { return t >= s.From && (s.To == 0 || t < s.To) }
 
-func (s Span) holdsSecond(second int) bool { return s.holds(time.Duration(second) * time.Second) }
+func (s Span) holdsSecond(second int) bool { return s.Holds(time.Duration(second) * time.Second) }
 
 // Summary has the figures of the transfers that were due in some span.
 type Summary struct {
@@ -65,7 +66,8 @@ type Summary struct {
 	Offered       uint64  `json:"offered"`   // rows
 	Committed     uint64  `json:"committed"` // receipts that came in the span, less those of repeated keys
 	Unanswered    uint64  `json:"unanswered"`
-	Wrong         uint64  `json:"wrong"` // in the whole run
+	TurnedAway    uint64  `json:"turned_away,omitzero"` // in an overload
+	Wrong         uint64  `json:"wrong"`                // in the whole run
 	OfferedPerS   float64 `json:"offered_per_s"`
 	CommittedPerS float64 `json:"committed_per_s"`
 
@@ -117,11 +119,16 @@ func (r *Result) Summarize(span Span) *Summary {
 		offered, waits := p.Waits(span)
 		s.Offered += offered
 		all.Merge(waits)
+		for i, second := range p.Seconds {
+			if span.holdsSecond(i) {
+				s.TurnedAway += second.TurnedAway
+			}
+		}
 		if p99 := waits.Quantile(0.99, offered); p99 > s.WorstProcessorP99 {
 			s.WorstProcessor, s.WorstProcessorP99 = p.ID, p99
 		}
 	}
-	s.Unanswered = s.Offered - all.Count()
+	s.Unanswered = s.Offered - all.Count() - s.TurnedAway
 	s.P50, s.P99 = all.Quantile(0.5, s.Offered), all.Quantile(0.99, s.Offered)
 	s.P999, s.Max = all.Quantile(0.999, s.Offered), all.Quantile(1, s.Offered)
 	r.summarizeRates(s, span)
@@ -222,6 +229,9 @@ func (s *Summary) Lines() [][2]string {
 		{"epochs", fmt.Sprint(s.Epochs)},
 		{"answers", fmt.Sprintf("%d missing, %d wrong; %s", s.Unanswered, s.Wrong, audit)},
 	}...)
+	if s.TurnedAway > 0 {
+		lines = append(lines, [2]string{"turned away", fmt.Sprintf("%d, by clients that had no room in an overload", s.TurnedAway)})
+	}
 	if s.Portable {
 		lines = append(lines, [2]string{"receipts", fmt.Sprintf("one for each transfer; %d verified offline", s.Verified)})
 	}
