@@ -3,6 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -10,39 +13,69 @@ import (
 
 // Revocations keeps the users whom the log has revoked. The client calls it on its own goroutine.
 type Revocations interface {
-	// Add is called before the Feed gets that block. A client reads a block only once, so the user should outlast a restart.
+	// Add is called before the Feed gets that block or a later one, and before the client stops learning. It may repeat a user.
 	Add(ledger.User)
 	Has(ledger.User) bool
 }
 
+// Errors of Revoke, after which the log does not list the users. A repeat does not help.
+var (
+	ErrNoRevocations      = errors.New("the log lists revocations only once the network has switched to protocol 6")
+	ErrTooManyRevocations = fmt.Errorf("the log lists at most %d revocations of one processor", ledger.MaxRevocations)
+)
+
 // Revoke logs that users have lost their rights, and ends the present generation. After the position that it returns, nothing is
-// logged from a Backlog of theirs in any of the processor's clients that has Options.Revocations and has not skipped that block.
-// After an error it may yet take effect, and can be repeated.
+// logged from a Backlog of theirs in any of the processor's clients that has Options.Revocations, whichever blocks that has read.
+// After any other error than those above it may yet take effect, and can be repeated.
 func (c *Client) Revoke(ctx context.Context, users ...ledger.User) (position uint64, err error) {
-	const pollEvery = 10 * time.Millisecond
-	entries := make([]ledger.Entry, len(users))
-	for i, user := range users {
-		entries[i] = ledger.Revocation(c.options.Processor, c.ownKey(), user)
+	if _, err := c.awaitProgress(ctx, func(at Progress) bool { return at.State != Learning }); err != nil {
+		return 0, err
 	}
-	results, err := c.Commit(ctx, entries...)
-	for _, result := range results {
-		if result.Status != Committed {
-			err = cmp.Or(err, ErrPending)
-		}
+	if c.Roster().Protocol < ledger.Protocol6 {
+		return 0, ErrNoRevocations
 	}
-	if err != nil {
+	if err := c.listRevoked(ctx, slices.Clone(users)); err != nil {
 		return 0, err
 	}
 	var ended uint64
 	if err := c.call(ctx, func(l *loop) { ended = l.writer.Progress().Generation; l.writer.EndGeneration() }); err != nil {
 		return 0, err
 	}
+	at, err := c.awaitProgress(ctx, func(at Progress) bool { return at.Generation > ended })
+	return at.Position, err
+}
+
+// listRevoked returns once the log's list has the users.
+func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
+	for {
+		var listed ledger.Users
+		if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
+			return err
+		}
+		if users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) }); len(users) == 0 {
+			return nil
+		} else if len(listed) == ledger.MaxRevocations {
+			return ErrTooManyRevocations
+		}
+		entries := make([]ledger.Entry, len(users))
+		for i, user := range users {
+			entries[i] = ledger.Revocation(c.options.Processor, c.ownKey(), user)
+		}
+		results, err := c.Commit(ctx, entries...)
+		if err != nil || slices.ContainsFunc(results, func(r Result) bool { return r.Status != Committed }) {
+			return cmp.Or(err, ErrPending)
+		}
+	}
+}
+
+func (c *Client) awaitProgress(ctx context.Context, reached func(Progress) bool) (Progress, error) {
+	const pollEvery = 10 * time.Millisecond
 	for tick := time.Tick(pollEvery); ; {
-		if at := c.Progress(); at.Generation > ended {
-			return at.Position, nil
+		if at := c.Progress(); reached(at) {
+			return at, nil
 		}
 		if _, err := await(ctx, c, tick); err != nil {
-			return 0, err
+			return Progress{}, err
 		}
 	}
 }

@@ -593,3 +593,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A withdrawn payment could leave a deposit without its sign](testing-revocations-and-signs.md): a test of revocations and deposits, with one fault mended and two limits left.
 - [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
 - [107: manifests lead past a lost block again](manifests-lead-past-a-lost-block.md): what 537f0ad could fetch in a stall; why one case cannot be mended.
+- [Bug 114: a gateway that skipped a revocation's block](revocations-in-the-tip.md): the tip sums up the list, and a client is learning until it has that.

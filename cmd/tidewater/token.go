@@ -83,7 +83,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, out *output) error {
 		return out.print(result, "revoked %s", c.Name)
 	}
 	if result.Position, err = c.confirm(ctx, ids); err != nil {
-		return fmt.Errorf("%s is revoked in %s, but not yet in force in the log, as far as is known; repeat this command: %w", c.Name, c.TokenFile, err)
+		return fmt.Errorf("%s is revoked in %s, but not yet in force in the log, as far as is known; this command can be repeated: %w", c.Name, c.TokenFile, err)
 	}
 	return out.print(result, "revoked %s; nothing of it is logged after position %d", c.Name, result.Position)
 }

@@ -142,11 +142,11 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	return nil
 }
 
-// tip skips one. The top bits of its generation say which of three parts follow.
+// tip skips one. The top bits of its generation say which of four parts follow.
 func (c *cursor) tip() {
-	const earlyDates, memoKeys, credited, rest = 8 + 8, 4 + 32, 32, 132
+	const earlyDates, memoKeys, credited, revocations, rest = 8 + 8, 4 + 32, 32, 4 + 32, 132
 	generation := c.u64()
-	for i, size := range []int{earlyDates, memoKeys, credited} {
+	for i, size := range []int{earlyDates, memoKeys, credited, revocations} {
 		if generation>>(63-i)&1 == 1 {
 			c.take(size)
 		}

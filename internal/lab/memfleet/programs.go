@@ -1,6 +1,7 @@
 package memfleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -123,7 +124,7 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	address := g.Address(httpPort)
 	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
 	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial
-	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), f.Dir.GatewayGrants(p), config.RosterFileOf(f.Dir.ProcessorKey(p))
+	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), cmp.Or(c.TokenFile, f.Dir.GatewayGrants(p)), config.RosterFileOf(f.Dir.ProcessorKey(p))
 	c.SettlementAccounts = make([]messages.AccountRange, 1)
 	f.must(c.SettlementAccounts[0].UnmarshalText(fmt.Appendf(nil, "%d:0-%d", p, ledger.MaxAccounts-1)))
 	g.run = func(ctx context.Context, log *slog.Logger) error {

@@ -11,7 +11,7 @@ type feed struct {
 	env     *env.Env
 	cursor  Cursor // it may be from an earlier run, and so old or of another log
 	skipped bool   // the next News must say so
-	// waiting is news whose memos cannot be read yet, since memo keys are being fetched.
+	// waiting is news whose memos cannot be read yet, since memo keys are being fetched, or whose revocations are.
 	waiting []News
 }
 
@@ -34,11 +34,13 @@ func (f *feed) offer(n News) {
 	f.cursor, f.waiting = n.Cursor, append(f.waiting, n)
 }
 
-// release gives the caller the news that needs no more changes of memo keys than are known.
-func (f *feed) release(known int) {
+// release gives the caller the news that needs no more changes of memo keys, and tells of no more revocations, than are known.
+func (f *feed) release(memoKeys, revocations int) {
 	ready := 0
-	for ready < len(f.waiting) && int(f.waiting[ready].Cursor.Tip.MemoKeys.Count) <= known {
-		ready++
+	for ; ready < len(f.waiting); ready++ {
+		if tip := &f.waiting[ready].Cursor.Tip; int(tip.MemoKeys.Count) > memoKeys || int(tip.Revocations.Count) > revocations {
+			break
+		}
 	}
 	f.env.Out.News = append(f.env.Out.News, f.waiting[:ready]...)
 	f.waiting = slices.Delete(f.waiting, 0, ready)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/pending"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -156,5 +157,44 @@ func TestOnlyAnAttestRevokes(t *testing.T) {
 	bare.Key, bare.Reference = ledger.Key{0xfe}, thief.String()
 	if u.commit(transfer, freeze, bare, ledger.Entry{Kind: ledger.Claim, Key: ledger.Key{0xfd}}); len(u.revoked) > 0 {
 		t.Errorf("%v is revoked", u.revoked)
+	}
+}
+
+// The list rests on no validator's word, and until it comes the writer sends nothing and feeds nothing.
+func TestAWriterThatSkipsARevocationsBlockSendsNothingOfThatUser(t *testing.T) {
+	const horizon = 2 * time.Second
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	u.reach(Writing)
+	position := u.revoke(func() {})
+	w.run(2 * pending.Retention(horizon))
+	lies, until := [][]ledger.User{nil, {{9}}, {thief, thief}}, w.now.Add(3*time.Second)
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Revoked); ok && len(lies) > 0 {
+			answer.Users, lies = lies[0], lies[1:]
+		} else if ok && w.now.Before(until) {
+			return &wire.Refusal{Request: answer.Request, Reason: wire.Busy}
+		}
+		return m
+	}
+	late := w.start(withHorizon(horizon), func(c *Config) { c.Feed, c.FeedMaySkip = new(Cursor), true })
+	steal, serial := late.serveThief(), uint64(0)
+	w.until("it has the list", func() bool {
+		if len(late.revoked) == 0 && (late.Progress().State != Learning || len(late.news) > 0) {
+			t.Fatal("it has begun without the list")
+		}
+		serial++
+		stolen := payDated(w.now, serial)
+		stolen.Amount = firstStolen
+		steal(stolen)
+		return len(late.revoked) > 0
+	})
+	late.commit(payDated(w.now, 0))
+	w.run(time.Second)
+	if w.checkStolenBy(position); len(lies) > 0 || !slices.Equal(late.revoked, []ledger.User{thief}) {
+		t.Errorf("it has revoked %v, with %d lies untold", late.revoked, len(lies))
+	}
+	if first := late.news[0]; first.Start == nil || first.Start.Position < position {
+		t.Error("it has not skipped the revocation")
 	}
 }

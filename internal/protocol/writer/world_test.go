@@ -299,6 +299,8 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 				w.post(id, other, m)
 			}
 		}
+	case *wire.GetRevoked:
+		w.post(id, u, m.Answer(wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, w.State.Books()))
 	case *wire.GetMemoKeys:
 		w.post(id, u, m.Answer(w.State.Books().MemoChanges))
 	case *wire.GetReceipt:

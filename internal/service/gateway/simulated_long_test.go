@@ -44,6 +44,10 @@ func (n simulated) standby(t *testing.T, p ledger.ProcessorID, horizon time.Dura
 	return n.ready(t, p, gateway.Config{Standby: true, Horizon: horizon}).Caller
 }
 
+func withToken(g *memfleet.Gateway, token string) *api.Caller {
+	return &api.Caller{URL: g.Caller.URL, Token: token, HTTP: g.Caller.HTTP}
+}
+
 func (n simulated) stopValidators() {
 	for _, v := range n.Validators {
 		v.Stop()

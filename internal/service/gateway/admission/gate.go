@@ -152,7 +152,7 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 }
 
 // admit gives a request's connection to its token, which it names. The token is looked up under the lock, so a request is either refused
-// here or found by Reload.
+// here or found by Sweep.
 func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, token string, _ *api.Problem) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -179,7 +179,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 	return g.visits[c], grant.Name, nil
 }
 
-// leave ends a request. If Reload has cut it off, its answer must not end in good order, or the caller would send
+// leave ends a request. If Sweep has cut it off, its answer must not end in good order, or the caller would send
 // another request on a connection that is about to close.
 func (g *Gate) leave(c net.Conn, v *visit) {
 	g.mu.Lock()
@@ -187,7 +187,7 @@ func (g *Gate) leave(c net.Conn, v *visit) {
 	cut := g.visits[c] != v
 	g.mu.Unlock()
 	if cut {
-		_ = c.Close() // Reload may have been first
+		_ = c.Close() // Sweep may have been first
 	}
 }
 
@@ -202,11 +202,15 @@ func (g *Gate) Using(what Resource, w http.ResponseWriter, r *http.Request, serv
 	serve()
 }
 
-// Reload reads the token file again, and ends all that a token has open if it has been revoked or has lost a scope. Its
-// idle connections become strangers' and stay open, since a proxy may be about to use them for another token.
-// An unusable file revokes every token.
+// Reload reads the token file again, and then sweeps. An unusable file revokes every token.
 func (g *Gate) Reload() error {
-	err := g.tokens.Reload()
+	defer g.Sweep()
+	return g.tokens.Reload()
+}
+
+// Sweep ends all that a token has open if it has been revoked or has lost a right. Its idle connections become
+// strangers' and stay open, since a proxy may be about to use them for another token.
+func (g *Gate) Sweep() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	before := len(g.byToken)
@@ -219,7 +223,7 @@ func (g *Gate) Reload() error {
 		}
 	}
 	if len(g.byToken) == before {
-		return err
+		return
 	}
 	for c, v := range g.visits {
 		if v == nil || g.byToken[v.grant.Hash] == v.caller {
@@ -232,5 +236,4 @@ func (g *Gate) Reload() error {
 			go c.Close() // TLS may wait to say goodbye
 		}
 	}
-	return err
 }

@@ -3,12 +3,14 @@ package revocation
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/time/rate"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
@@ -41,7 +43,13 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	}
 	s.Tokens.Revoked.Want(id)
 	position, err := s.log(ctx, id)
-	if err != nil {
+	const onlyHere = "this gateway refuses the token, but %v; revoke it in the token file of every gateway"
+	switch {
+	case errors.Is(err, client.ErrNoRevocations):
+		return nil, api.Problemf(api.SwitchNeeded, onlyHere, err)
+	case errors.Is(err, client.ErrTooManyRevocations):
+		return nil, api.Problemf(api.Inexpressible, onlyHere, err)
+	case err != nil:
 		return nil, api.Problemf(api.NotCommitted, "this gateway refuses the token, but that is not yet in force in the log (%v); ask again", err)
 	}
 	return &call.Answer[api.Revoked]{Body: api.Revoked{Position: position}}, nil
@@ -84,10 +92,10 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		if err := s.Tokens.Revoked.Save(); err != nil {
 			unsaved.Do(func() {
-				s.Logger.Error("a revocation cannot be saved, so after a restart only the token file would refuse that token", "error", err)
+				s.Logger.Error("a revocation cannot be saved, so after a restart that token could read stored events while the gateway learns", "error", err)
 			})
 		}
-		if s.CheckCurrent() != nil { // the log may have them all
+		if s.CheckCurrent() != nil || s.Client.Roster().Protocol < ledger.Protocol6 { // the log may have them all, or lists none yet
 			continue
 		}
 		if ids := s.Tokens.Revoked.Unlogged(); len(ids) > 0 {

@@ -53,7 +53,7 @@ func TestNoChangeOutsideAMountLeavesATokenWorking(t *testing.T) {
 	}
 }
 
-// Only the log can bring it there. TestARevocationHoldsFromItsPositionAtEveryGateway shows that it does.
+// Only the log can bring it there. TestARevocationReachesAStaleMountWhateverBlocksItsGatewayReads shows that it does.
 func TestARevocationReachesAMountWhoseLinkHasChanged(t *testing.T) {
 	if !testdisk.MayMount(t) {
 		return

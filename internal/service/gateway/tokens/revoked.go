@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -13,11 +14,13 @@ import (
 
 // Revoked is the tokens that the log has revoked, or is to. It is safe for concurrent use.
 //
-// Its folder has an empty file for each that is logged, so copies of it can be restored over each other.
+// Its folder has an empty file for each that is logged, so copies of it can be restored over each other. The log has them all, but a
+// gateway gives out its stored events before it has reached the log.
 type Revoked struct {
 	dir    string
 	logged sync.Map // a bool for each ledger.User
 	saving sync.Mutex
+	added  atomic.Pointer[func()]
 }
 
 // OpenRevoked reads a folder, which need not exist yet.
@@ -47,8 +50,14 @@ func (r *Revoked) Want(id ledger.User) { r.logged.LoadOrStore(id, false) }
 // Add notes that the log has revoked a token, and saves that.
 func (r *Revoked) Add(id ledger.User) {
 	r.logged.Store(id, true)
+	if added := r.added.Load(); added != nil {
+		(*added)()
+	}
 	_ = r.save(id) // Save tries again, and reports it
 }
+
+// OnAdd has Add call a function, once the token is refused.
+func (r *Revoked) OnAdd(added func()) { r.added.Store(&added) }
 
 // Unlogged returns the tokens that the log is yet to revoke.
 func (r *Revoked) Unlogged() []ledger.User { return r.all(false) }

@@ -1,0 +1,119 @@
+//go:build long && linux
+
+package gateway_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/deputy"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// spendAt pays from 0:66 under a fresh dated key, which a deputy would take.
+func spendAt(t *testing.T, g *memfleet.Gateway, token string) ([]api.Result, error) {
+	payment, thief := transfer(0, "0:66", "1:1", 1), withToken(g, token)
+	payment.Key = client.NewKey()
+	var answer api.Results
+	err := thief.Post(t.Context(), "/v1/transfers?wait=1m", api.Transfers{Transfers: []api.Transfer{payment}}, &answer)
+	return answer.Results, err
+}
+
+// mountStale returns a link to a token file, and a mount of that link which no later change reaches.
+func mountStale(t *testing.T, text []byte) (link, inside string) {
+	dir := t.TempDir()
+	first, second := filepath.Join(dir, "first"), filepath.Join(dir, "second")
+	link, inside = filepath.Join(dir, "link"), filepath.Join(dir, "inside")
+	must(t, errors.Join(os.WriteFile(first, text, 0o600), os.WriteFile(second, text, 0o600), os.WriteFile(inside, nil, 0o600), os.Symlink(first, link)))
+	if err := syscall.Mount(link, inside, "", syscall.MS_BIND, ""); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { must(t, syscall.Unmount(inside, syscall.MNT_DETACH)) })
+	must(t, errors.Join(os.Remove(link), os.Symlink(second, link)))
+	return link, inside
+}
+
+func TestARevocationReachesAStaleMountWhateverBlocksItsGatewayReads(t *testing.T) {
+	if !testdisk.MayMount(t) {
+		return
+	}
+	simulate(t, "--epoch=30s", func(t *testing.T, n simulated) {
+		stolen, err := tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay, tokens.Read)
+		must(t, err)
+		text, err := os.ReadFile(n.Dir.GatewayGrants(0))
+		must(t, err)
+		link, inside := mountStale(t, text)
+		first := n.ready(t, 0, gateway.Config{TokenFile: link})
+		stale := func(horizon time.Duration) *memfleet.Gateway {
+			return n.ready(t, 0, gateway.Config{TokenFile: inside, Standby: true, Horizon: horizon})
+		}
+		all := map[string]*memfleet.Gateway{"running": stale(0), "away": stale(time.Minute), "wiped, with a horizon": stale(time.Minute), "learning": stale(0)}
+		for name, g := range all {
+			if results, err := spendAt(t, g, stolen); err != nil || results[0].Outcome != "posted" {
+				t.Fatalf("before the revocation, the gateway that is %s gives %v, %v", name, results, err)
+			}
+		}
+		all["away"].Stop()
+		all["wiped, with a horizon"].Wipe()
+		all["learning"].Wipe()
+
+		ids, err := tokens.Revoke(link, "stolen")
+		must(t, err)
+		var revoked api.Revoked
+		must(t, first.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1m", api.Revocation{TokenID: ids[0].String()}, &revoked))
+		time.Sleep(2 * deputy.Horizon)
+
+		all["learning"].Delay(200 * time.Millisecond)
+		var last uint64
+		for name, g := range all {
+			if name != "running" {
+				g.Start()
+				awaitPath(t, g.Caller, "/healthz")
+			}
+			thief, read := withToken(g, stolen), make(chan error, 1)
+			go func() { read <- thief.Get(t.Context(), "/v1/accounts/0:66?wait=1m", new(api.Balance)) }()
+			if results, err := spendAt(t, g, stolen); err == nil || <-read == nil {
+				t.Errorf("the gateway that is %s has served the token: %v, %v", name, results, err)
+			}
+			awaitPath(t, g.Caller, "/readyz")
+			if _, err := spendAt(t, g, stolen); !isUnauthenticated(err) {
+				t.Errorf("the gateway that is %s gives %v", name, err)
+			}
+			honest := transfer(0, "0:1", "1:1", 1)
+			honest.Key = client.NewKey()
+			last = pay(t, g.Caller, honest)[0].Position
+		}
+		for _, e := range n.audit(t, last) {
+			if e.From.Index == 66 && e.Position > revoked.Position {
+				t.Errorf("the token has position %d, after its revocation's %d", e.Position, revoked.Position)
+			}
+		}
+	})
+}
+
+func TestProtocol5PromisesNoRevocation(t *testing.T) {
+	simulate(t, "--protocol=5", func(t *testing.T, n simulated) {
+		stolen, err := tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay)
+		must(t, err)
+		g := n.ready(t, 0, gateway.Config{})
+		ids, err := tokens.Revoke(n.Dir.GatewayGrants(0), "stolen")
+		must(t, err)
+		err = g.Caller.Post(t.Context(), api.RevocationsPath, api.Revocation{TokenID: ids[0].String(), Processor: new(ledger.ProcessorID)}, new(api.Revoked))
+		if p, _ := errors.AsType[*api.Problem](err); p == nil || p.Code != api.SwitchNeeded {
+			t.Errorf("a confirmation gives %v", err)
+		}
+		if _, err := spendAt(t, g, stolen); !isUnauthenticated(err) {
+			t.Errorf("the token gives %v", err)
+		}
+	})
+}
