@@ -10,6 +10,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+func TestBenchSendsFetchesAndAcceptsInstantPayments(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append(smallest, "--time-limit=90s")...)
+	const rows = 300
+	for i, each := range []string{"1", "100"} {
+		var s result.Summary
+		n.Run("bench", "--via=iso20022", "--per-message", each, "--trace", writeTrace(t, rows, i*rows), "--audit", "--json").Must(t).JSON(t, &s)
+		if s.Committed != rows*2/3 || s.Outcomes[ledger.Held] == 0 || s.Outcomes[ledger.UnknownAccount] == 0 {
+			t.Errorf("with %s in a message: %+v", each, s)
+		}
+	}
+}
+
 func TestBenchHoldsAreAcceptedAndHaveTheirTerms(t *testing.T) {
 	t.Parallel()
 	n := Start(t, smallest...)

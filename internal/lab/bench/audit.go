@@ -60,7 +60,11 @@ func (c *comparison) see(l *ledger.Logged) {
 	d := c.digests[l.From.Processor]
 	if d != nil && l.Kind == ledger.Transfer && l.Position >= d.answered.First && l.Position <= d.answered.Last &&
 		(c.given == nil || c.given.Has(l.Position)) {
-		d.logged.Add(&l.Entry, l.Position, l.Outcome)
+		e := l.Entry
+		if e.Memo != "" { // an instant payment, to which its gateway has added these
+			e.Memo, e.RawMemo, e.HoldUntil = "", false, 0
+		}
+		d.logged.Add(&e, l.Position, l.Outcome)
 	}
 }
 

@@ -58,6 +58,9 @@ func (l *lane) send() (sent int) {
 			}
 		}
 		err := l.sender.Submit(l.entries, func(i int, result client.Result) {
+			if result.Key == l.terms.Key(&rows[i]) {
+				result.Key = rows[i].Key
+			}
 			l.deliver(answer{row: &rows[i], at: l.clock(), Result: result})
 		})
 		switch {

@@ -35,6 +35,7 @@ type Target struct {
 	Portable bool
 
 	outsider *outsider // nil unless Portable is set
+	findings findings
 	fleet    []devnet.Validator
 	clients  []*client.Client
 	gateway  *api.Caller // any one

@@ -5,7 +5,11 @@ package gateway_test
 import (
 	"bytes"
 	"cmp"
+	"encoding/xml"
+	"fmt"
+	"maps"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +70,37 @@ func TestOnePayersHoldsDoNotDelayAnothersMessage(t *testing.T) {
 	}
 	want(t, "the messages before the honest payment", others, 1)
 	want(t, "the different messages", len(seen), len(junk)+1)
+	pagesHaveTheSameMessages(t, b.payee, seen)
+	refused(t, b.payee, "GET", messages+"?limit=0", nil, api.InvalidParameter, "limit")
 	refused(t, b.payee, "GET", messages+"?cursor=7-2", nil, api.InvalidParameter, "cursor")
+}
+
+// pagesHaveTheSameMessages fetches all of a payee's again: in the log's order, and then as three fetchers.
+func pagesHaveTheSameMessages(t *testing.T, payee *api.Caller, positions map[uint64]bool) {
+	for _, fetchers := range [][]string{{"after=0"}, {"cursor=0_1of3", "cursor=0_2of3", "cursor=0_3of3"}} {
+		left := maps.Clone(positions)
+		for _, from := range fetchers {
+			name, _, _ := strings.Cut(from, "=")
+			for {
+				answer, page := send(t, payee, "GET", messages+"?wait=100ms&limit=200&"+from, nil)
+				if answer.StatusCode == http.StatusNoContent {
+					break
+				}
+				var envelope struct {
+					Positions []uint64 `xml:"Document>FIToFICstmrCdtTrf>CdtTrfTxInf>PmtId>ClrSysRef"`
+				}
+				must(t, xml.Unmarshal(page, &envelope))
+				want(t, "whether the page has from 1 to 200", len(envelope.Positions) > 0 && len(envelope.Positions) <= 200, true)
+				for _, position := range envelope.Positions {
+					want(t, fmt.Sprint("whether ", position, " is new"), left[position], true)
+					delete(left, position)
+				}
+				alone, _, err := payee.Receive(t.Context(), envelope.Positions[0]-1, time.Second)
+				must(t, err)
+				want(t, "whether the page has a message as it comes alone", bytes.Contains(page, bytes.TrimPrefix(alone, []byte(xml.Header))), true)
+				from = name + "=" + answer.Header.Get("Tidewater-Cursor")
+			}
+		}
+		want(t, fmt.Sprint("the messages that ", fetchers, " have missed"), len(left), 0)
+	}
 }

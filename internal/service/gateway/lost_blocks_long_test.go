@@ -62,6 +62,7 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 
 		archive.Wipe()
 		archive.Start()
+		plain := pay(t, payee, transfer(3, "1:5", "0:5", 1))[0].Position
 		back := transfer(2, "1:1", "0:1", 40)
 		back.Returns = old[1].Position
 		returned := pay(t, payee, back)[0].Position
@@ -70,5 +71,8 @@ func TestEventsSayWhatNoValidatorGives(t *testing.T) {
 		want(t, "its event", eventsOf(t, short, "0:1", returned-1, 1)[0], shown)
 		want(t, "its code in camt.053", strings.Contains(camt(returned), ">unchecked<"), true)
 		refused(t, short, "GET", fmt.Sprint(messages, "?after=", returned-1), nil, api.Inexpressible, "")
+		answer, page := send(t, short, "GET", fmt.Sprint(messages, "?limit=9&cursor=", plain-1), nil)
+		want(t, "the page before it", document(page).position(), plain)
+		refused(t, short, "GET", messages+"?limit=9&cursor="+answer.Header.Get("Tidewater-Cursor"), nil, api.Inexpressible, "")
 	})
 }

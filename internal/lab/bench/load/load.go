@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -23,6 +25,7 @@ type Row struct {
 type Terms struct {
 	Deadline  int64 // with a reference of 32 bytes, unless it is zero
 	HoldUntil int64
+	Instant   bool // the transfer is what a message of ISO 20022 logs, without the time limit and the memo that a gateway adds
 }
 
 // Entry returns a row's transfer.
@@ -31,7 +34,22 @@ func (t Terms) Entry(r *Row) ledger.Entry {
 	if t.Deadline != 0 {
 		e.Reference = hex.EncodeToString(r.Key[:])
 	}
+	if t.Instant {
+		const largest = 1e18 - 1 // that the standard can write
+		e.Key, e.Amount = t.Key(r), min(e.Amount, largest)
+		e.Reference = hex.EncodeToString(e.Key[:7])
+	}
 	return e
+}
+
+// Key returns that of a row's transfer. An instant payment's is its UETR, which must be a UUID of version 4.
+func (t Terms) Key(r *Row) ledger.Key {
+	if !t.Instant || r.Key[6]>>4 == 4 && r.Key[8]>>6 == 2 {
+		return r.Key
+	}
+	key := uuid.NewSHA1(uuid.Nil, r.Key[:])
+	key[6] = 0x40 | key[6]&0x0f
+	return ledger.Key(key)
 }
 
 // Source yields rows in order of time.

@@ -60,6 +60,15 @@ func document(definition string, body *element) []byte {
 	return out.Bytes()
 }
 
+// Page returns some messages in one envelope.
+func Page(messages [][]byte) []byte {
+	parts := append(make([][]byte, 0, len(messages)+2), []byte(xml.Header+"<Messages>\n"))
+	for _, message := range messages {
+		parts = append(parts, message[len(xml.Header):])
+	}
+	return bytes.Join(append(parts, []byte("</Messages>\n")), nil)
+}
+
 // asWritten returns a text as a reader of a message gets it: what XML cannot carry is written as the replacement character.
 func asWritten(text string) string {
 	return strings.Map(func(r rune) rune {

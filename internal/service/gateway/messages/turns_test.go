@@ -1,62 +1,79 @@
 package messages
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // paymentsFrom is a log that has a payment from each of these, from position 1. Those of processor 0 go to another.
 type paymentsFrom []ledger.ProcessorID
 
-func (log *paymentsFrom) events(after uint64, limit int) (events []history.Event, through uint64, err error) {
-	for through = after; through < uint64(len(*log)) && len(events) < limit; through++ {
+func (log *paymentsFrom) events(after uint64, visit func(*history.Event) bool) (through uint64, err error) {
+	for through = after; through < uint64(len(*log)); through++ {
 		e := history.Event{Position: through + 1, Processor: (*log)[through]}
-		if e.Processor == 0 {
+		if e.Amount = 1; e.Processor == 0 {
 			e.To.Processor = 1
 		}
-		events = append(events, e)
+		if !visit(&e) {
+			return e.Position, nil
+		}
 	}
-	return events, through, nil
+	return through, nil
 }
 
-// take returns the next message's position, or zero if there is none. The cursor goes through its text at every step.
-func (log *paymentsFrom) take(t rapid.TB, c *cursor) uint64 {
-	for len(c.queues) > 0 || c.through < uint64(len(*log)) {
-		e, err := inbox{0, log.events}.inTurn(c)
+// take returns the positions of the next page, of which it puts back all but some. The cursor goes through its text at every step.
+func (log *paymentsFrom) take(t rapid.TB, c *cursor, most, kept int) (positions []uint64) {
+	for len(positions) == 0 && (len(c.queues) > 0 || c.through < uint64(len(*log))) {
+		page, err := inbox{0, log.events}.inTurn(c, most)
+		kept := min(kept, len(page))
+		c.putBack(page[kept:], true)
 		again, valid := parseCursor(c.String())
-		if err != nil || !valid {
-			t.Fatalf("the cursor is %v, and the error %v", c, err)
+		if *c = again; err != nil || !valid || len(page) > most {
+			t.Fatalf("the cursor is %v, the page has %d, and the error is %v", c, len(page), err)
 		}
-		if *c = again; e != nil {
-			return e.Position
+		for _, e := range page[:kept] {
+			positions = append(positions, e.Position)
 		}
 	}
-	return 0
+	return positions
 }
 
 func TestEachMessageComesOnceAndInItsPayersOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var log paymentsFrom
-		var c cursor
-		got, want := map[ledger.ProcessorID][]uint64{}, map[ledger.ProcessorID][]uint64{}
-		take := func() bool {
-			position := log.take(t, &c)
-			if position != 0 {
-				got[log[position-1]] = append(got[log[position-1]], position)
+		shares, most := rapid.Uint64Range(0, 3).Draw(t, "shares"), rapid.SampledFrom([]int{1, 7, 1000}).Draw(t, "limit")
+		cursors, kept := make([]cursor, max(shares, 1)), rapid.IntRange(1, most).Draw(t, "kept")
+		for i := range shares {
+			cursors[i].share = share{i, shares}
+		}
+		type line struct {
+			payer   ledger.ProcessorID
+			fetcher int
+		}
+		got, want := map[line][]uint64{}, map[line][]uint64{}
+		take := func() (some bool) {
+			for i := range cursors {
+				for _, position := range log.take(t, &cursors[i], most, kept) {
+					l := line{log[position-1], i}
+					got[l], some = append(got[l], position), true
+				}
 			}
-			return position != 0
+			return some
 		}
 		for range rapid.IntRange(1, 10).Draw(t, "bursts") {
 			first, payers := rapid.IntRange(0, 3).Draw(t, "first"), rapid.SampledFrom([]int{1, 3, 2 * maxQueues}).Draw(t, "payers")
 			for i := range rapid.IntRange(0, 300).Draw(t, "payments") {
 				payer := ledger.ProcessorID(first + i%payers)
 				if log = append(log, payer); payer != 0 {
-					want[payer] = append(want[payer], uint64(len(log)))
+					l := line{payer, len(log) / stripe % len(cursors)}
+					want[l] = append(want[l], uint64(len(log)))
 				}
 			}
 			for range rapid.IntRange(0, 20).Draw(t, "fetched") {
@@ -66,25 +83,37 @@ func TestEachMessageComesOnceAndInItsPayersOrder(t *testing.T) {
 		for more := true; more; {
 			more = take()
 		}
-		for _, payer := range log {
-			if !slices.Equal(got[payer], want[payer]) {
-				t.Fatalf("payer %d: got %v, want %v", payer, got[payer], want[payer])
-			}
+		if !maps.EqualFunc(got, want, slices.Equal) {
+			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
 }
 
 func TestAPaymentOvertakesAnotherPayersFlood(t *testing.T) {
 	log, c := append(slices.Repeat(paymentsFrom{2}, 800_000), 1), cursor{}
-	for before := 0; log.take(t, &c) != uint64(len(log)); before++ {
+	for before := 0; log.take(t, &c, 1, 1)[0] != uint64(len(log)); before++ {
 		if before > len(log)/searchBudget+1 {
 			t.Fatalf("%d others came first", before)
 		}
 	}
 }
 
+func TestPayersGetEqualPartsOfAPage(t *testing.T) {
+	log := slices.Concat(slices.Repeat(paymentsFrom{2}, 100), slices.Repeat(paymentsFrom{1}, 100))
+	if got, want := log.take(t, new(cursor), 4, 4), []uint64{1, 2, 101, 102}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestARecallIsInTheShareOfItsPayment(t *testing.T) {
+	recall := history.Event{Position: 2 * stripe, Entry: ledger.Entry{Memo: "why", Reference: iso20022.Case{Payment: stripe}.Reference()}}
+	if (share{0, 2}).has(&recall) || !(share{1, 2}).has(&recall) {
+		t.Error("it is in that of its own position")
+	}
+}
+
 func TestADamagedCursorIsRefused(t *testing.T) {
-	for _, text := range []string{"x", "-1", "9-", "9-1", "9-1.10", "9-1.2-1.3", "9-1.2x", "9-70000.2"} {
+	for _, text := range []string{"x", "-1", "9-", "9-1", "9-1.10", "9-1.2-1.3", "9-1.2x", "9-70000.2", "9_", "9_0of4", "9_5of4", "9_1of65", "9_1of4x", "9_1of4-1.2"} {
 		if c, valid := parseCursor(text); valid {
 			t.Errorf("%q reads as %v", text, &c)
 		}

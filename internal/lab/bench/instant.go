@@ -1,0 +1,299 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/dial"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	messagesPath = "/v1/iso20022/messages"
+	// gathering is the longest that a payment waits for its message to fill. That is part of its wait.
+	gathering = 50 * time.Millisecond
+	// maxMessages are in flight from one payer, and as many from one payee. Each takes a connection.
+	maxMessages = 8192
+	// maxUnsettled keeps one payer's messages within what a gateway holds for a token.
+	maxUnsettled = 100_000
+	// messageTimeout is longer than a gateway keeps any request.
+	messageTimeout = time.Minute
+)
+
+// Instant says how banks send and fetch their messages.
+type Instant struct {
+	PerMessage int // transactions in a pacs.008, and in a pacs.002
+	Fetchers   int // of each payee
+}
+
+// A bank is a processor's side of a run in ISO 20022. As a Sender it is the payer, and answers for a payment once a final pacs.002 has
+// come. As a payee it fetches, checks and accepts every payment. The two parts share nothing, so they may be on different load hosts.
+type bank struct {
+	Instant
+	ctx        context.Context
+	processor  ledger.ProcessorID
+	url, token string
+	http       *http.Client
+	papers     papers
+	findings   *findings
+
+	mu        sync.Mutex
+	gathered  []instantPayment
+	timer     *time.Timer // sends those
+	unsettled int
+	delivered Positions
+}
+
+type instantPayment struct {
+	ledger.Entry
+	index  int
+	answer func(int, client.Result)
+}
+
+// findings are what the banks have seen amiss, besides what their answers show.
+type findings struct {
+	mu sync.Mutex
+	result.Result
+}
+
+func (f *findings) note(wrong bool, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.Complain(format, args...); wrong {
+		f.Wrong++
+	}
+}
+
+// UseMessages is UseGateways for instant payments.
+func (t *Target) UseMessages(ctx context.Context, share Share, how Instant) error {
+	manifest, err := t.Dir.ReadManifest()
+	if err != nil {
+		return err
+	}
+	if len(manifest.Gateways) < len(t.Genesis.Processors) {
+		return fmt.Errorf("every processor must accept payments, but only %d have a gateway", len(manifest.Gateways))
+	}
+	t.Senders, t.Holds = make([]Sender, len(t.Genesis.Processors)), true
+	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
+		transport := &http.Transport{DialContext: dial.Context, MaxIdleConnsPerHost: 2 * maxMessages, DisableCompression: true}
+		context.AfterFunc(ctx, transport.CloseIdleConnections)
+		b := &bank{
+			Instant: how, ctx: ctx, processor: p, url: manifest.Gateways[p].URL, token: manifest.Gateways[p].Token, findings: &t.findings,
+			http: &http.Client{Transport: transport, Timeout: messageTimeout}, papers: papers{t.Genesis.Currency}, delivered: newPositions(),
+		}
+		var status api.Health
+		t.Senders[p], t.gateway = b, &api.Caller{URL: b.url, Token: b.token}
+		if err := t.gateway.Get(ctx, "/v1/status", &status); err != nil {
+			return err
+		}
+		answering := make(chan struct{}, maxMessages)
+		for i := range how.Fetchers {
+			go b.fetch(fmt.Sprintf("%d_%dof%d", status.EventPosition, i+1, how.Fetchers), answering)
+		}
+	}
+	return nil
+}
+
+// AddFindings adds to a run's result what only the banks have seen.
+func (t *Target) AddFindings(r *result.Result) {
+	t.findings.mu.Lock()
+	defer t.findings.mu.Unlock()
+	r.Wrong, r.Problems = r.Wrong+t.findings.Wrong, slices.Concat(t.findings.Problems, r.Problems)
+}
+
+// Submit implements Sender.
+func (b *bank) Submit(entries []ledger.Entry, answer func(int, client.Result)) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.unsettled >= min(maxUnsettled, maxMessages*b.PerMessage) {
+		return client.ErrOverloaded
+	}
+	b.unsettled += len(entries)
+	for i := range entries {
+		if b.gathered = append(b.gathered, instantPayment{entries[i], i, answer}); len(b.gathered) == b.PerMessage {
+			b.flush()
+		}
+	}
+	if len(b.gathered) > 0 && b.timer == nil {
+		b.timer = time.AfterFunc(gathering, func() {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.flush()
+		})
+	}
+	return nil
+}
+
+func (b *bank) flush() {
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+	if len(b.gathered) > 0 {
+		go b.pay(b.gathered)
+	}
+	b.gathered, b.timer = make([]instantPayment, 0, b.PerMessage), nil
+}
+
+// pay sends some payments until each has a final status.
+func (b *bank) pay(payments []instantPayment) {
+	defer func(count int) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.unsettled -= count
+	}(len(payments))
+	for first := true; len(payments) > 0; first = false {
+		if !first {
+			time.Sleep(retryPause)
+		}
+		statuses, answered := b.send(b.papers.creditTransfer(payments), len(payments))
+		if !answered && b.ctx.Err() != nil {
+			return
+		}
+		pending := payments[:0]
+		for i, p := range payments {
+			if !answered {
+				p.answer(p.index, client.Result{Key: p.Key, Status: client.Pending})
+			} else if statuses[i].code == "PDNG" {
+				pending = append(pending, p)
+			} else {
+				p.answer(p.index, b.resultOf(&statuses[i]))
+			}
+		}
+		payments = pending
+	}
+}
+
+// resultOf gives an accepted payment the outcome of its hold. One that the network has failed to carry, such as one that has
+// lapsed, counts as unanswered: its rejection is true, but it is no payment.
+func (b *bank) resultOf(s *status) client.Result {
+	r := client.Result{Key: s.uetr, Status: client.Committed, Position: s.position, Committee: unknownCommittee}
+	outcome, ofTheLedger := map[string]ledger.Outcome{"AM04": ledger.InsufficientFunds, "AC01": ledger.UnknownAccount}[s.reason]
+	switch {
+	case s.code == "ACSC":
+		r.Outcome = ledger.Held
+	case s.code == "RJCT" && ofTheLedger && s.position != 0:
+		r.Outcome = outcome
+	case s.code == "RJCT" && s.reason == "AM05":
+		r.Status = client.Conflict
+	default:
+		b.findings.note(s.code != "RJCT", "payment %v got the status %s %s", s.uetr, s.code, s.reason)
+		r.Status = client.Pending
+	}
+	return r
+}
+
+// fetch takes a share of the processor's messages, until the run ends. Each payment must come once, and as it was sent.
+func (b *bank) fetch(cursor string, answering chan struct{}) {
+	for {
+		page, header, answered := b.call(http.MethodGet, "?limit=1000&cursor="+cursor, nil)
+		if !answered {
+			return
+		}
+		cursor = header.Get("Tidewater-Cursor")
+		var payments []status
+		for message := range documents(page) {
+			if !isOfARun(message) {
+				continue
+			}
+			p, err := b.papers.checkDelivery(message, b.processor)
+			if err == nil && !b.isFirstDelivery(p.position) {
+				err = fmt.Errorf("position %d has come before", p.position)
+			}
+			if err != nil {
+				b.findings.note(true, "payment %v to processor %d: %v", p.uetr, b.processor, err)
+			} else {
+				payments = append(payments, p)
+			}
+		}
+		for some := range slices.Chunk(payments, b.PerMessage) {
+			answering <- struct{}{}
+			go func() {
+				b.accept(some)
+				<-answering
+			}()
+		}
+	}
+}
+
+func (b *bank) isFirstDelivery(position uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	defer b.delivered.add(position)
+	return !b.delivered.Has(position)
+}
+
+// accept answers some payments until each has a final status. It must be settled, unless it has lapsed, which its payer counts.
+func (b *bank) accept(payments []status) {
+	for first := true; len(payments) > 0; first = false {
+		if !first {
+			time.Sleep(retryPause)
+		}
+		statuses, _ := b.send(b.papers.acceptance(payments), len(payments))
+		pending := payments[:0]
+		for i, s := range statuses {
+			switch p := payments[i]; {
+			case s.code == "PDNG":
+				pending = append(pending, p)
+			case s.uetr != p.uetr || s.position != p.position || s.code != "ACSC" && s.reason != "AB05":
+				b.findings.note(true, "the acceptance of %v at %d got %s %s, for %v at %d", p.uetr, p.position, s.code, s.reason, s.uetr, s.position)
+			}
+		}
+		payments = pending
+	}
+}
+
+// send returns a status for each of a message's transactions, unless it is refused or the run ends.
+func (b *bank) send(message []byte, count int) (statuses []status, answered bool) {
+	report, _, answered := b.call(http.MethodPost, "", message)
+	if statuses = statusesIn(report); answered && len(statuses) != count {
+		b.findings.note(true, "a message of %d transactions got %d statuses", count, len(statuses))
+		return nil, false
+	}
+	return statuses, answered
+}
+
+// call repeats a request until it is answered, refused for good, or the run ends.
+func (b *bank) call(method, query string, message []byte) (body []byte, _ http.Header, answered bool) {
+	for b.ctx.Err() == nil {
+		pause := retryPause
+		switch code, header, body, err := b.try(method, query, message); {
+		case err != nil:
+		case code == http.StatusOK || code == http.StatusNoContent:
+			return body, header, true
+		case code < 500 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout:
+			b.findings.note(false, "%s refused a %s: %.300s", b.url, method, body)
+			return nil, nil, false
+		default:
+			seconds, _ := strconv.Atoi(header.Get("Retry-After"))
+			pause = max(pause, time.Duration(seconds)*time.Second)
+		}
+		time.Sleep(pause)
+	}
+	return nil, nil, false
+}
+
+func (b *bank) try(method, query string, message []byte) (code int, _ http.Header, body []byte, _ error) {
+	request, err := http.NewRequestWithContext(b.ctx, method, b.url+messagesPath+query, bytes.NewReader(message))
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+b.token)
+	response, err := b.http.Do(request)
+	if err != nil {
+		return 0, nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, response.Header, body, err
+}

@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// papers writes and reads a bank's messages. It shares no code with the gateway, whose work it checks. It searches for tags, since
+// a parser of XML would take as many cores as a gateway does.
+type papers struct{ currency ledger.Currency }
+
+// status is what a message says of a payment.
+type status struct {
+	uetr         ledger.Key
+	position     uint64
+	code, reason string
+}
+
+const debtor, creditor, goods = "Ada van der Meer", "Quay Street Furniture Ltd", "Chairs &amp; table "
+
+// isOfARun reports whether a message is a benchmark's. One of those that has lost its text is not answered, and so lapses.
+func isOfARun(message scanner) bool { return bytes.Contains(message, []byte(goods)) }
+
+func appendAll(data []byte, texts ...string) []byte {
+	for _, text := range texts {
+		data = append(data, text...)
+	}
+	return data
+}
+
+func beginMessage(room int, definition, body string) []byte {
+	return appendAll(make([]byte, 0, 400+room), `<?xml version="1.0" encoding="UTF-8"?>`+"\n"+`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, definition,
+		`"><`, body, `><GrpHdr><MsgId>`, rand.Text()[:16], `</MsgId><CreDtTm>`, time.Now().UTC().Format(time.RFC3339), `</CreDtTm>`)
+}
+
+func (p papers) amount(units int64) string {
+	digits, after := strconv.FormatInt(units, 10), p.currency.Digits()
+	if after == 0 {
+		return digits
+	}
+	digits = strings.Repeat("0", max(0, after+1-len(digits))) + digits
+	return digits[:len(digits)-after] + "." + digits[len(digits)-after:]
+}
+
+// remittance repeats what the ledger carries of a payment, so that its payee can check it without hearing from the payer.
+func remittance(reference, amount, from, to string) string {
+	return goods + reference + " " + amount + " " + from + " " + to
+}
+
+func (p papers) creditTransfer(payments []instantPayment) []byte {
+	data := appendAll(beginMessage(700*len(payments), "pacs.008.001.08", "FIToFICstmrCdtTrf"),
+		`<NbOfTxs>`, strconv.Itoa(len(payments)), `</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>`)
+	for i := range payments {
+		e := &payments[i].Entry
+		amount, from, to := p.amount(e.Amount), e.From.String(), e.To.String()
+		data = appendAll(data, `<CdtTrfTxInf><PmtId><EndToEndId>`, e.Reference, `</EndToEndId><TxId>`, hex.EncodeToString(e.Key[8:]),
+			`</TxId><UETR>`, uuid.UUID(e.Key).String(), `</UETR></PmtId><IntrBkSttlmAmt Ccy="`, p.currency.Letters(), `">`, amount,
+			`</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>`+debtor+`</Nm></Dbtr><DbtrAcct><Id><Othr><Id>`, from, `</Id></Othr></Id></DbtrAcct>`+
+				`<DbtrAgt><FinInstnId><BICFI>HARBNL2AXXX</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>QUAYIE2DXXX</BICFI></FinInstnId></CdtrAgt>`+
+				`<Cdtr><Nm>`+creditor+`</Nm></Cdtr><CdtrAcct><Id><Othr><Id>`, to, `</Id></Othr></Id></CdtrAcct><RmtInf><Ustrd>`,
+			remittance(e.Reference, amount, from, to), `</Ustrd></RmtInf></CdtTrfTxInf>`)
+	}
+	return append(data, `</FIToFICstmrCdtTrf></Document>`...)
+}
+
+func (papers) acceptance(payments []status) []byte {
+	data := append(beginMessage(120*len(payments), "pacs.002.001.10", "FIToFIPmtStsRpt"), `</GrpHdr>`...)
+	for _, p := range payments {
+		data = appendAll(data, `<TxInfAndSts><OrgnlUETR>`, uuid.UUID(p.uetr).String(), `</OrgnlUETR><TxSts>ACSP</TxSts></TxInfAndSts>`)
+	}
+	return append(data, `</FIToFIPmtStsRpt></Document>`...)
+}
+
+// scanner reads a message from its start to its end.
+type scanner []byte
+
+// text returns that after the next opening tag which ends in some way. If there is none it is empty, and the scanner stays.
+func (s *scanner) text(tag string) string {
+	_, rest, found := bytes.Cut(*s, []byte(tag))
+	if !found {
+		return ""
+	}
+	end := max(0, bytes.IndexByte(rest, '<'))
+	*s = rest[end:]
+	return string(rest[:end])
+}
+
+// account returns the next, of the ledger.
+func (s *scanner) account() string {
+	s.text("<Othr>")
+	return s.text("<Id>")
+}
+
+// parts yields each piece of a text that ends with a tag.
+func parts(text []byte, end string) iter.Seq[scanner] {
+	return func(yield func(scanner) bool) {
+		for {
+			part, rest, found := bytes.Cut(text, []byte(end))
+			if text = rest; !found || !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+func documents(page []byte) iter.Seq[scanner] { return parts(page, "</Document>") }
+
+// statusesIn leaves empty what it cannot read, and no check passes that.
+func statusesIn(report []byte) (all []status) {
+	for s := range parts(report, "</TxInfAndSts>") {
+		uetr, _ := uuid.Parse(s.text("<OrgnlUETR>"))
+		one := status{uetr: ledger.Key(uetr), code: s.text("<TxSts>"), reason: s.text("<Cd>")}
+		one.position, _ = strconv.ParseUint(s.text("<ClrSysRef>"), 10, 64)
+		all = append(all, one)
+	}
+	return all
+}
+
+// checkDelivery returns the payment in a pacs.008, and an error unless that is a hold to a processor, as creditTransfer has written it.
+func (p papers) checkDelivery(s scanner, payee ledger.ProcessorID) (status, error) {
+	reference, id := s.text("<EndToEndId>"), s.text("<TxId>")
+	uetr, err := uuid.Parse(s.text("<UETR>"))
+	position, err2 := strconv.ParseUint(s.text("<ClrSysRef>"), 10, 64)
+	payment := status{uetr: ledger.Key(uetr), position: position}
+	amount, limit := s.text(`<IntrBkSttlmAmt Ccy="`+p.currency.Letters()+`">`), s.text("<RjctTm>")
+	payer, from := s.text("<Nm>"), s.account()
+	name, to := s.text("<Nm>"), s.account()
+	text := s.text("<Ustrd>")
+	account, err3 := ledger.ParseAccount(to)
+	if err := errors.Join(err, err2, err3); err != nil {
+		return payment, err
+	}
+	if limit == "" || payer != debtor || name != creditor || account.Processor != payee || id == "" || text != remittance(reference, amount, from, to) {
+		return payment, fmt.Errorf("it is %s from %s at %s to %s at %s, until %q, as %q and %q, for %q", amount, payer, from, name, to, limit, reference, id, text)
+	}
+	return payment, nil
+}

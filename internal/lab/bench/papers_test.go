@@ -1,0 +1,34 @@
+package bench
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+func TestAPayeeNoticesAnyChangeOfAPayment(t *testing.T) {
+	p := papers{"EUR:2"}
+	row := load.Row{Key: ledger.KeyOf(7), From: ledger.Account{Index: 33}, To: ledger.Account{Processor: 1, Index: 44}, Amount: 5555}
+	scheme := iso20022.Scheme{Currency: iso20022.CurrencyOf(p.currency), TimeLimit: time.Minute}
+	sent, fault := scheme.Read(p.creditTransfer([]instantPayment{{Entry: load.Terms{Instant: true}.Entry(&row)}}), time.Now())
+	if fault != nil || sent.Transactions[0].Fault != nil {
+		t.Fatal(fault, sent)
+	}
+	read := &sent.Transactions[0]
+	message, err := scheme.CreditTransfer(&iso20022.Payment{Logged: ledger.Logged{Entry: read.Entry, Position: 9}, UETR: read.Entry.Key, Details: read.Details})
+	if got, wrong := p.checkDelivery(message, 1); err != nil || wrong != nil || got != (status{uetr: read.Entry.Key, position: 9}) {
+		t.Fatal(got, err, wrong)
+	}
+	for _, part := range []string{"0:33<", "1:44<", ">" + p.amount(5555), debtor, creditor, "<RjctTm", "<TxId", "<UETR>", "<EndToEndId>", "<Ustrd>"} {
+		if _, err := p.checkDelivery(bytes.Replace(message, []byte(part), []byte(part[:1]+"1"+part[1:]), 1), 1); err == nil {
+			t.Errorf("a change of %s passes", part)
+		}
+	}
+	if _, err := p.checkDelivery(message, 0); err == nil {
+		t.Error("another's payment passes")
+	}
+}
