@@ -9,20 +9,25 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// ErrSwitchNeeded refuses all but amendments in a network whose protocol is before ledger.FirstPayingProtocol. Nothing was submitted.
-// It is not final: submit the same again after the switch. Commit still gives a retry of what is logged its first result.
-var ErrSwitchNeeded = errors.New("this release logs only amendments under the network's protocol")
+// ErrSwitchNeeded refuses all but amendments in a network whose protocol is before ledger.FirstPayingProtocol, and an entry of a kind that
+// a later protocol has added. Nothing was submitted. It is not final: submit the same again after the switch.
+// Commit still gives a retry of what is logged its first result.
+var ErrSwitchNeeded = errors.New("this release cannot log such an entry under the network's protocol")
 
-func needsSwitch(e ledger.Entry) bool { return e.Kind != ledger.Amend && e.Kind != ledger.Upgrade }
+func needsSwitch(e *ledger.Entry, protocol ledger.Protocol) bool {
+	return e.Kind != ledger.Amend && e.Kind != ledger.Upgrade && protocol < max(ledger.FirstPayingProtocol, e.Kind.Since())
+}
 
 // switchNeeded returns ErrSwitchNeeded, with its remedy, if the roster that the client has seen so far allows not all of the entries.
 func (c *Client) switchNeeded(entries []ledger.Entry) error {
 	protocol := c.Roster().Protocol
-	if protocol >= ledger.FirstPayingProtocol || !slices.ContainsFunc(entries, needsSwitch) {
-		return nil
+	for i := range entries {
+		if needsSwitch(&entries[i], protocol) {
+			return fmt.Errorf("%w, which is %d; its operators must switch it with tidewater amend propose --protocol %d, as docs/upgrading.md says",
+				ErrSwitchNeeded, protocol, ledger.LatestProtocol)
+		}
 	}
-	return fmt.Errorf("%w, which is %d; its operators must switch it with tidewater amend propose --protocol %d, as docs/upgrading.md says",
-		ErrSwitchNeeded, protocol, ledger.LatestProtocol)
+	return nil
 }
 
 // objectToProtocol is object for ErrSwitchNeeded.
@@ -32,7 +37,7 @@ func (c *Client) objectToProtocol(ctx context.Context, entries []ledger.Entry) e
 		if err != nil && !errors.Is(err, ErrPending) { // one that is learning knows none, and the look-up waits for it
 			return err
 		}
-		first := firstToSend(entries, known)
+		first := firstToSend(entries, known, c.Roster().Protocol)
 		if first < 0 {
 			break
 		} else if first == asked && err == nil {
@@ -46,8 +51,8 @@ func (c *Client) objectToProtocol(ctx context.Context, entries []ledger.Entry) e
 	return nil
 }
 
-// firstToSend returns the index of the first entry or chain that is no amendment, and that no known key answers. It is -1 if there is none.
-func firstToSend(entries []ledger.Entry, known map[ledger.Key]Result) int {
+// firstToSend returns the index of the first entry or chain that needs a switch, and that no known key answers. It is -1 if there is none.
+func firstToSend(entries []ledger.Entry, known map[ledger.Key]Result, protocol ledger.Protocol) int {
 	start := 0
 	for end := range entries {
 		last := &entries[end]
@@ -57,7 +62,7 @@ func firstToSend(entries []ledger.Entry, known map[ledger.Key]Result) int {
 		answers := func(key ledger.Key) bool {
 			return known[key].Status != Pending && (last.Condition == nil || key != last.Condition.Shared)
 		}
-		if needsSwitch(*last) && !slices.ContainsFunc(keysOf(entries[start:end+1]), answers) {
+		if needsSwitch(last, protocol) && !slices.ContainsFunc(keysOf(entries[start:end+1]), answers) {
 			return start
 		}
 		start = end + 1

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/tidewater-ledger/tidewater/canon"
+import (
+	"slices"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
 
 // Limits on a batch. Params.BatchBytes limits its size further.
 const (
@@ -73,4 +77,9 @@ func (b *Batch) Whole() bool {
 		}
 	}
 	return true
+}
+
+// AllowedUnder reports whether every bundle is.
+func (b *Batch) AllowedUnder(p Protocol) bool {
+	return !slices.ContainsFunc(b.Bundles, func(bundle *Bundle) bool { return !bundle.AllowedUnder(p) })
 }

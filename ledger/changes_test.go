@@ -23,7 +23,7 @@ func TestAResultsChangesAreThoseOfItsEntries(t *testing.T) {
 		for _, slot := range sealer.Seal(append(traffic.Mixed(4, 20), traffic.Transfers(1, 20)...)...).Slots {
 			for i, bundle := range slot.Bundles() {
 				slot.Results[i].Changes(bundle, into(&got))
-				slot.Results[i].Each(bundle, func(l *ledger.Logged) { l.Changes(into(&want)) })
+				slot.Results[i].Each(bundle, func(l *ledger.Logged) { l.StoredChanges(into(&want)) })
 			}
 		}
 	}

@@ -7,7 +7,8 @@ import (
 
 // After every bundle, and whatever has been taken back, a State keeps these invariants:
 //
-//  1. No balance is negative, and every open hold has a positive amount.
+//  1. No balance is negative, but for as many of ClosedBalance as a book has closed accounts. No hold is from or to one of those,
+//     and every open hold has a positive amount.
 //  2. Money is conserved: the books' totals and holds add up to Books.Outstanding, which only the authority changes.
 //  3. A book has as many balances as accounts, and its Total is their sum.
 //  4. A book's OpenHolds and Held are the number and the sum of the open holds on its accounts.
@@ -73,11 +74,19 @@ func (s *State) CheckAll() error {
 	books := s.books()
 	for i, balances := range s.Balances {
 		var total Money
+		closed := books.Books[i].Closed
 		for index, balance := range balances {
+			if balance == ClosedBalance && closed > 0 {
+				closed--
+				continue
+			}
 			if balance < 0 {
 				return broken("account %s is overdrawn", Account{BookOwner(i), uint32(index)})
 			}
 			total.Add(balance)
+		}
+		if closed > 0 {
+			return broken("%d of the closed accounts of processor %d are open", closed, BookOwner(i))
 		}
 		if total != books.Books[i].Total {
 			return broken("the accounts of processor %d add up to %s, and not %s", BookOwner(i), total, books.Books[i].Total)
@@ -88,7 +97,7 @@ func (s *State) CheckAll() error {
 
 func (s *State) checkHolds(books *Books) error {
 	t, recount := &s.holds, newHoldTable()
-	recount.summed = t.summed
+	recount.summed, recount.counted = t.summed, t.counted
 	counted := make([]Book, len(books.Books))
 	for i := range t.list {
 		h := &t.list[i]
@@ -97,7 +106,7 @@ func (s *State) checkHolds(books *Books) error {
 			return broken("the hold at position %d is out of its place", h.Position)
 		case h.endedAt != 0:
 			continue
-		case h.Amount <= 0 || !books.Exists(h.From) || !books.Exists(h.To) || h.Until < t.due[i/holdPage]:
+		case h.Amount <= 0 || !books.Exists(h.From) || !books.Exists(h.To) || *s.balance(h.From)|*s.balance(h.To) < 0 || h.Until < t.due[i/holdPage]:
 			return broken("the hold at position %d has a wrong amount, account or time", h.Position)
 		}
 		recount.count(&h.Hold, 1)
@@ -107,6 +116,7 @@ func (s *State) checkHolds(books *Books) error {
 	for i := range t.list {
 		from, to := t.list[i].From, t.list[i].To
 		if t.held.get(from.number()) != recount.held.get(from.number()) || t.held.used != recount.held.used ||
+			t.awaited.get(to.number()) != recount.awaited.get(to.number()) ||
 			*t.between(from.Processor, to.Processor) != *recount.between(from.Processor, to.Processor) {
 			return broken("the holds on account %s are miscounted", from)
 		}

@@ -155,16 +155,21 @@ const (
 	UnknownHold               // no hold at that position is still open and payable to the processor
 	OverQuota                 // it would take the processor beyond its Quota
 	Suspended                 // an amendment has suspended the payer's processor, or the payee's
+	Closed                    // the account is closed from now on
+	NotEmpty                  // the account to be closed has money, or an open hold from or to it
+	AccountClosed             // an account that the entry names has been closed
+	OverPaymentLimit          // the amount is above Limits.LargestPayment
+	OverDailyLimit            // it would take the day's sum above Limits.DailyOutflow or Limits.DailyIssue
 )
 
 var outcomeNames = []string{
 	"posted", "insufficient_funds", "unknown_account", "overflow", "same_account", "unauthorized", "invalid",
 	"held", "released", "lapsed", "expired", "linked_failed", "account_frozen", "unknown_hold", "over_quota",
-	"suspended",
+	"suspended", "closed", "not_empty", "account_closed", "over_payment_limit", "over_daily_limit",
 }
 
 // Succeeded reports whether the entry took effect.
-func (o Outcome) Succeeded() bool { return o == Posted || o >= Held && o <= Lapsed }
+func (o Outcome) Succeeded() bool { return o == Posted || o >= Held && o <= Lapsed || o == Closed }
 
 func (o Outcome) String() string { return nameOf(outcomeNames, uint8(o)) }
 

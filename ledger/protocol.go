@@ -56,6 +56,8 @@ func (r *Roster) checkProtocol(a *Amendment) error {
 		return fmt.Errorf("the network has protocol %d already, and can only go to a later one", r.Protocol)
 	case len(a.NewOperators) > 0 && r.Protocol < Protocol4:
 		return fmt.Errorf("operators can join only under protocol %d or later: switch to that first", Protocol4)
+	case len(a.Limits) > 0 && r.Protocol < Protocol6:
+		return fmt.Errorf("limits can be set only under protocol %d or later: switch to that first", Protocol6)
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ func cursorAfter(t testing.TB, s *testnet.Sealer, blocks []*proof.Block, p ledge
 		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			paid := l.Outcome.Succeeded() && l.Kind.Moves() && l.To.Processor == p
 			party := l.Hold.Position != 0 && (l.Hold.From.Processor == p || l.Hold.To.Processor == p)
-			if l.Processor == p || paid || party {
+			sanctioned := l.Outcome.Succeeded() && (l.Kind.Embargoes() && l.To.Processor == p || l.Kind == ledger.Permit && l.From.Processor == p)
+			if l.Processor == p || paid || party || sanctioned {
 				want = append(want, l.Position)
 			}
 		})
@@ -139,7 +140,7 @@ func TestAProcessorsUpdatesGiveItsBalancesAndHolds(t *testing.T) {
 		for p, v := range views {
 			updateOf(t, b, ledger.ProcessorID(p)).EachWithCredits(func(l *ledger.Logged) {
 				outcomes[l.Outcome]++
-				l.Changes(func(a ledger.Account, amount int64) { v.available[a] += amount })
+				l.StoredChanges(func(a ledger.Account, amount int64) { v.available[a] += amount })
 				l.HeldChanges(func(a ledger.Account, amount int64) { v.held[a] += amount })
 				if l.Outcome == ledger.Held {
 					v.holds[l.Position] = l.Hold

@@ -15,11 +15,14 @@ type Traffic struct {
 	last    *ledger.Bundle
 	holds   map[ledger.ProcessorID][]uint64 // by payee: those of the blocks up to height
 	height  uint64
+
+	held      map[uint64]ledger.Hold // the same holds, by position
+	embargoed ledger.Account         // the last
 }
 
 // Traffic starts a generation for everyone, in one block.
 func (s *Sealer) Traffic(seed uint64) *Traffic {
-	t := &Traffic{sealer: s, random: rand.New(rand.NewPCG(seed, 0)), holds: map[ledger.ProcessorID][]uint64{}}
+	t := &Traffic{sealer: s, random: rand.New(rand.NewPCG(seed, 0)), holds: map[ledger.ProcessorID][]uint64{}, held: map[uint64]ledger.Hold{}}
 	var swaps []*ledger.Bundle
 	for book := range len(s.Network.Processors) + 1 {
 		p := ledger.BookOwner(book)
@@ -65,8 +68,13 @@ func (t *Traffic) Transfers(bundles, each int) (all []*ledger.Bundle) {
 func (t *Traffic) Mixed(bundles, most int) []*ledger.Bundle { return t.bundles(bundles, most, false) }
 
 // Payments is Mixed with holds, answers to them, deadlines, linked transfers, freezes and attestations too. Its
-// holds go on lapsing in later blocks.
-func (t *Traffic) Payments(bundles, most int) []*ledger.Bundle { return t.bundles(bundles, most, true) }
+// holds go on lapsing in later blocks. From protocol 6 on, two more bundles have its closures, permits and refusals by the authority.
+func (t *Traffic) Payments(bundles, most int) []*ledger.Bundle {
+	if bundles == 0 {
+		return t.bundles(bundles, most, true)
+	}
+	return append(t.bundles(bundles, most, true), t.controls()...)
+}
 
 func (t *Traffic) bundles(bundles, most int, varied bool) (all []*ledger.Bundle) {
 	if t.last != nil && t.random.IntN(4) == 0 {
@@ -134,6 +142,7 @@ func (t *Traffic) someHold(p ledger.ProcessorID) uint64 {
 		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			if l.Outcome == ledger.Held {
 				t.holds[l.To.Processor] = append(t.holds[l.To.Processor], l.Position)
+				t.held[l.Position] = l.Hold
 			}
 		})
 	}

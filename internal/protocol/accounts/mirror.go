@@ -164,12 +164,12 @@ func (m *Mirror) Apply(u *proof.Update) error {
 	m.height, m.header = u.Header.Height, u.Header.Hash()
 	change, changeHeld := m.change, m.changeHeld
 	u.EachWithCredits(func(l *ledger.Logged) {
-		l.Changes(change)
+		l.StoredChanges(change)
 		l.HeldChanges(changeHeld)
-		if l.Outcome == ledger.Held || l.EndsHold() {
-			m.holds.toggle(l.Hold)
+		if party := l.Hold.From.Processor == m.processor || l.Hold.To.Processor == m.processor; party && (l.Outcome == ledger.Held || l.EndsHold()) {
+			m.holds.toggle(l.Hold) // the authority may also refuse the holds of others
 		}
-		if l.Outcome != ledger.Posted || m.height <= m.booksHeight {
+		if !l.Outcome.Succeeded() || m.height <= m.booksHeight {
 			return
 		}
 		switch l.Kind {
@@ -177,7 +177,7 @@ func (m *Mirror) Apply(u *proof.Update) error {
 			m.open(l.Opened, l.Body)
 		case ledger.Freeze:
 			m.frozen[l.From.Index] = true
-		case ledger.Unfreeze:
+		case ledger.Unfreeze, ledger.Close:
 			delete(m.frozen, l.From.Index)
 		case ledger.Embargo, ledger.Lift:
 			m.embargo(l.To, l.Kind == ledger.Embargo)
@@ -240,12 +240,19 @@ func (m *Mirror) Opened(account uint32) bool { return account < m.opened }
 
 // Balance returns the state of an opened account.
 func (m *Mirror) Balance(account uint32) ledger.Balance {
-	balance := ledger.Balance{Held: m.held[account], Frozen: m.frozen[account] || m.embargoed[account]}
+	return ledger.Balance{Available: ledger.Available(m.stored(account)), Held: m.held[account], Frozen: m.frozen[account] || m.embargoed[account]}
+}
+
+// Closed reports whether an opened account has been closed.
+func (m *Mirror) Closed(account uint32) bool { return m.stored(account) == ledger.ClosedBalance }
+
+// stored returns what validators have in ledger.State.Balances.
+func (m *Mirror) stored(account uint32) (balance int64) {
 	if account < m.founded {
-		balance.Available = m.opening
+		balance = m.opening
 	}
 	if number := int(account / chain.ChunkAccounts); number < len(m.chunks) && m.chunks[number].amounts != nil {
-		balance.Available += m.chunks[number].amounts[account%chain.ChunkAccounts]
+		balance += m.chunks[number].amounts[account%chain.ChunkAccounts]
 	}
 	return balance
 }

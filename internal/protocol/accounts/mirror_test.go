@@ -106,8 +106,8 @@ func (s *story) compare(t *testing.T, m *accounts.Mirror, p ledger.ProcessorID) 
 	}
 	for i, available := range s.State.AllBalances()[p.Book()] {
 		account := ledger.Account{Processor: p, Index: uint32(i)}
-		want := ledger.Balance{Available: available, Held: held[account], Frozen: book.IsFrozen(account.Index)}
-		if got := m.Balance(account.Index); !m.Opened(account.Index) || got != want {
+		want := ledger.Balance{Available: ledger.Available(available), Held: held[account], Frozen: book.IsFrozen(account.Index)}
+		if got := m.Balance(account.Index); !m.Opened(account.Index) || got != want || m.Closed(account.Index) != (available < 0) {
 			t.Fatalf("account %v has %+v, not %+v", account, got, want)
 		}
 	}

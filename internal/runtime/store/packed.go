@@ -38,13 +38,13 @@ func appendPacked(packed, data []byte) []byte {
 }
 
 //go:noinline
-func readGroup(values []uint64, data []byte) (least, most uint64) {
-	least = math.MaxUint64
+func readGroup(values []uint64, data []byte) (uint64, uint64) {
+	least, most := int64(math.MaxInt64), int64(math.MinInt64) // signed, or one closed account would widen its group to 64 bits
 	for i := range values {
-		value := binary.BigEndian.Uint64(data[8*i : 8*i+8])
-		values[i], least, most = value, min(least, value), max(most, value)
+		value := int64(binary.BigEndian.Uint64(data[8*i : 8*i+8]))
+		values[i], least, most = uint64(value), min(least, value), max(most, value)
 	}
-	return least, most
+	return uint64(least), uint64(most)
 }
 
 //go:noinline

@@ -23,7 +23,7 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 	row = append(row, ',')
 	until := l.HoldUntil
 	switch {
-	case l.Kind.Moves():
+	case l.Kind.Moves() || l.Kind == ledger.Permit:
 		row = strconv.AppendInt(appendAccount(appendAccount(row, l.From), l.To), l.Amount, 10)
 	case l.EndsHold():
 		row, until = strconv.AppendInt(appendAccount(appendAccount(row, l.Hold.From), l.Hold.To), l.Hold.Settled(&l.Entry), 10), l.Hold.Until

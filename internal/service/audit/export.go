@@ -203,7 +203,7 @@ func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority boo
 		}
 		for index, balance := range accounts {
 			row := appendAccount(e.scratch[:0], ledger.Account{Processor: ledger.BookOwner(book), Index: uint32(index)})
-			e.scratch = append(strconv.AppendInt(row, balance, 10), '\n')
+			e.scratch = append(strconv.AppendInt(row, ledger.Available(balance), 10), '\n')
 			o.write(e.scratch)
 		}
 	}

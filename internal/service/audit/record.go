@@ -126,7 +126,7 @@ func (r *Report) checkSum(opening ledger.Money, balances [][]int64) *Fault {
 // sumOf adds up balances, and returns -1, or else the index of the first that is negative.
 func sumOf(balances []int64) (sum ledger.Money, negative int) {
 	for index, balance := range balances {
-		if balance < 0 {
+		if balance = ledger.Available(balance); balance < 0 {
 			return sum, index
 		}
 		sum = sum.Plus(ledger.MoneyOf(balance))
@@ -208,7 +208,7 @@ func rewind(balances [][]int64, b *proof.Block, position uint64) [][]int64 {
 		if l.Position <= position {
 			return
 		}
-		l.Changes(func(a ledger.Account, amount int64) { balances[a.Processor.Book()][a.Index] -= amount })
+		l.StoredChanges(func(a ledger.Account, amount int64) { balances[a.Processor.Book()][a.Index] -= amount })
 		if l.Kind == ledger.Open && l.Outcome == ledger.Posted {
 			opened[l.Processor.Book()]++
 		}

@@ -69,10 +69,15 @@ func lastBlock(b *proof.Block, amendments *[]*ledger.Amendment) canon.Value {
 	})
 }
 
+// writeBalances writes only money, which a join can check, and no marks of closed accounts.
 func writeBalances(w io.Writer, balances [][]int64) {
+	money := make([]int64, chain.ChunkAccounts)
 	for _, book := range balances {
 		for chunk := range slices.Chunk(book, chain.ChunkAccounts) {
-			_ = binary.Write(w, binary.BigEndian, chunk) // neither a hash nor an output fails here
+			for i, stored := range chunk {
+				money[i] = ledger.Available(stored)
+			}
+			_ = binary.Write(w, binary.BigEndian, money[:len(chunk)]) // neither a hash nor an output fails here
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (r *reader) fromCheckpoint(ctx context.Context, roster *ledger.Roster, seal
 				return false
 			}
 			if offset := 8 * int(account.Index-manifest.Chunks[index].Start); offset < len(a.Data) {
-				t.amount = int64(binary.BigEndian.Uint64(a.Data[offset:]))
+				t.amount = ledger.Available(int64(binary.BigEndian.Uint64(a.Data[offset:])))
 			}
 			return true
 		})

@@ -1,0 +1,79 @@
+package ledger
+
+import "github.com/tidewater-ledger/tidewater/canon"
+
+// Controls is what protocol 6 adds to a Book. It takes no byte while it is empty.
+type Controls struct {
+	// Outflow and Issued are how much of its daily Limits the processor has used on Day, which counts from 1970.
+	Day, Outflow, Issued int64
+	// Permits are for its frozen accounts. The list is replaced, and never changed, so that copies of a Book can share it.
+	Permits []Permission
+	Closed  uint32 // how many of its accounts are closed
+}
+
+// hasControls is added to an encoded Book's OpenHolds, which never comes near it, if Controls follow.
+const hasControls = 1 << 31
+
+func (k *Controls) empty() bool {
+	return k.Day|k.Outflow|k.Issued == 0 && len(k.Permits) == 0 && k.Closed == 0
+}
+
+// Code implements canon.Value.
+func (k *Controls) Code(c *canon.Codec) {
+	canon.U64(c, &k.Day)
+	canon.U64(c, &k.Outflow)
+	canon.U64(c, &k.Issued)
+	canon.Values(c, &k.Permits, 2*MaxPermits)
+	canon.U32(c, &k.Closed)
+}
+
+// codeHoldsAndControls codes OpenHolds, and any Controls.
+func (b *Book) codeHoldsAndControls(c *canon.Codec) {
+	holds := b.OpenHolds
+	if !b.Controls.empty() {
+		holds |= hasControls
+	}
+	if canon.U32(c, &holds); c.Reading() {
+		b.OpenHolds, b.Controls = holds&^hasControls, Controls{}
+	}
+	if holds&hasControls != 0 {
+		if b.Controls.Code(c); b.Controls.empty() {
+			c.Fail("a book announces controls, and has none")
+		}
+	}
+}
+
+// payUnderControl is pay for a processor that has limits or frozen accounts. Only what succeeds uses up a permit, or any of a limit.
+func (s *State) payUnderControl(e *Logged, from, to *int64, book *Book) Outcome {
+	frozen := len(book.Frozen)+len(book.Embargoed) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index)
+	if frozen && !book.permits(&e.Entry) {
+		return AccountFrozen
+	}
+	if e.Kind == Transfer && s.limits.LargestPayment != 0 && e.Amount > s.limits.LargestPayment {
+		return OverPaymentLimit
+	}
+	daily := s.limits.daily(&e.Entry)
+	if daily != 0 && e.Amount > daily-book.usedOn(s.clock.day(), e.Kind) {
+		return OverDailyLimit
+	}
+	outcome := s.pay(e, from, to, book)
+	if daily != 0 && outcome.Succeeded() {
+		book.use(s.clock.day(), e.Kind, e.Amount)
+	}
+	if frozen && outcome.Succeeded() {
+		book.withdraw(e.From.Index, e.From.Processor, Authority)
+	}
+	return outcome
+}
+
+// suspends reports whether a suspension stops money. From protocol 6 on, a suspended processor can still pay the authority.
+func (b *Books) suspends(from, to ProcessorID) bool {
+	return b.Pending.Suspended(to) || b.Pending.Suspended(from) && (to != Authority || b.Roster.Protocol < Protocol6)
+}
+
+// mayAnswer reports whether a processor may end a hold with an entry of a kind. From protocol 6 on, the authority may refuse
+// one that would pay out of a suspended processor, or out of an account that it has embargoed.
+func (b *Books) mayAnswer(p ProcessorID, kind Kind, h *Hold) bool {
+	return h.To.Processor == p || p == Authority && kind == Refuse && b.Roster.Protocol >= Protocol6 &&
+		(b.Pending.Suspended(h.From.Processor) || has(b.Of(h.From.Processor).Embargoed, h.From.Index))
+}
