@@ -19,7 +19,7 @@ func init() {
 
 type tokenCommand struct {
 	Add    tokenAddCommand    `cmd:"" help:"Make a token and print it. Only its hash is stored."`
-	List   tokenListCommand   `cmd:"" help:"Show each token's name and scopes."`
+	List   tokenListCommand   `cmd:"" help:"Show each token's name, scopes and limits."`
 	Revoke tokenRevokeCommand `cmd:"" help:"Remove a token. Within a second, the gateway refuses it, and logs that for the others."`
 }
 
@@ -30,15 +30,30 @@ type tokenFileFlag struct {
 type tokenAddCommand struct {
 	Name   string         `arg:"" help:"Who or what will hold it."`
 	Scopes []tokens.Scope `required:"" enum:"read,pay,administer" help:"One or more of ${enum}, with commas between them."`
+	// These bound what a stolen token can do. They are off since only you know what its holder needs. Turn them on for every token that
+	// needs less than all. See journal/limited-tokens.md.
+	Accounts  []api.AccountRange `placeholder:"0:7,0:100-0:199" help:"Let it pay only from these accounts, and answer only the holds that are payable to them."`
+	MaxAmount *int64             `placeholder:"N" help:"Let it move at most so many minor units in one entry."`
+	NoIssue   bool               `help:"Keep it from issuing money, though it may administer."`
 	tokenFileFlag
 }
 
 func (c *tokenAddCommand) Run(out *output) error {
-	token, err := tokens.Add(c.TokenFile, c.Name, c.Scopes...)
+	var limits *api.TokenLimits
+	if c.MaxAmount != nil && *c.MaxAmount <= 0 {
+		return usagef("--max-amount must be positive")
+	} else if c.Accounts != nil || c.MaxAmount != nil || c.NoIssue {
+		limits = &api.TokenLimits{Accounts: c.Accounts, MaxAmount: *cmp.Or(c.MaxAmount, new(int64)), NoIssue: c.NoIssue}
+	}
+	token, err := tokens.AddLimited(c.TokenFile, c.Name, limits, c.Scopes...)
 	if err != nil {
 		return err
 	}
-	if err := out.printOnce(map[string]any{"name": c.Name, "scopes": c.Scopes, "token": token}, token); err != nil {
+	made := struct {
+		tokens.Grant
+		Token string `json:"token"`
+	}{tokens.Grant{Name: c.Name, Scopes: c.Scopes, Limits: limits}, token}
+	if err := out.printOnce(made, token); err != nil {
 		_, unrevoked := tokens.Revoke(c.TokenFile, c.Name) // nobody has it, and a repeat needs its name
 		return errors.Join(err, unrevoked)
 	}
@@ -54,7 +69,7 @@ func (c *tokenListCommand) Run(out *output) error {
 	}
 	var table strings.Builder
 	for _, grant := range grants {
-		fmt.Fprintf(&table, "%-24s %s\n", grant.Name, grant.ScopeList())
+		fmt.Fprintf(&table, "%-24s %s%s\n", grant.Name, grant.ScopeList(), grant.LimitList())
 	}
 	return out.print(map[string]any{"tokens": append([]tokens.Grant{}, grants...)}, "%s", &table)
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
-	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -125,7 +124,7 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
 	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial
 	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), cmp.Or(c.TokenFile, f.Dir.GatewayGrants(p)), config.RosterFileOf(f.Dir.ProcessorKey(p))
-	c.SettlementAccounts = make([]messages.AccountRange, 1)
+	c.SettlementAccounts = make([]api.AccountRange, 1)
 	f.must(c.SettlementAccounts[0].UnmarshalText(fmt.Appendf(nil, "%d:0-%d", p, ledger.MaxAccounts-1)))
 	g.run = func(ctx context.Context, log *slog.Logger) error {
 		listener, err := g.Listen(ctx, address)

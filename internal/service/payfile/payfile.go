@@ -128,7 +128,7 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 		return fmt.Errorf("the file pays from %s, but the gateway is processor %d's; give the --url and --token of processor %d", payer, now.Processor, payer.Processor)
 	}
 	f.began = &now.Position
-	return nil
+	return f.checkLimits(now.Limits)
 }
 
 func isCode(err error, code api.Code) bool {

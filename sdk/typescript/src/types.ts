@@ -30,6 +30,7 @@ export type Statement = Schemas["Statement"];
 export type Line = Schemas["Line"];
 export type LedgerEvent = Schemas["Event"];
 export type Health = Schemas["Health"];
+export type TokenLimits = Schemas["TokenLimits"];
 export type Problem = Schemas["Problem"];
 export type Entry = Schemas["Entry"];
 export type Hold = Schemas["Hold"];

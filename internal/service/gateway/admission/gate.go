@@ -40,7 +40,8 @@ func ConnectionLimit() int {
 type caller struct {
 	grant *tokens.Grant
 	*Share
-	gate *Gate
+	gate   *Gate
+	limits *api.TokenLimits // of grant; they never change
 }
 
 // visit is a connection that has shown a token.
@@ -55,6 +56,7 @@ type Gate struct {
 	pool        *Pool
 	strangers   *connlimit.List
 	handshakes  *connlimit.Handshakes
+	findHold    HoldFinder
 	noteBehind  func(*api.Problem) *api.Problem
 	authorities *certificate.Authorities // nil unless callers need certificates
 
@@ -161,8 +163,10 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 		return nil, "", p
 	}
 	who := g.byToken[grant.Hash]
-	if who == nil {
-		who = &caller{grant, g.pool.NewShare(grant.Name), g}
+	if who != nil && !grant.Limits.Equal(who.limits) {
+		return nil, grant.Name, api.Problemf(api.Unavailable, "this token's limits are being changed; ask again")
+	} else if who == nil {
+		who = &caller{grant, g.pool.NewShare(grant.Name), g, grant.Limits}
 		who.backlog.User, g.byToken[grant.Hash] = grant.ID(), who
 	}
 	c := r.Context().Value(connKey{}).(net.Conn)
@@ -215,7 +219,8 @@ func (g *Gate) Sweep() {
 	defer g.mu.Unlock()
 	before := len(g.byToken)
 	for hash, who := range g.byToken {
-		if now := g.tokens.ByHash(hash); now == nil || slices.ContainsFunc(who.grant.Scopes, func(s tokens.Scope) bool { return !now.Allows(s) }) {
+		if now := g.tokens.ByHash(hash); now == nil || !now.Limits.Equal(who.limits) ||
+			slices.ContainsFunc(who.grant.Scopes, func(s tokens.Scope) bool { return !now.Allows(s) }) {
 			who.backlog.Withdraw()
 			delete(g.byToken, hash)
 		} else {

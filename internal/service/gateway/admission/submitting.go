@@ -26,8 +26,8 @@ func scopeOf(kind ledger.Kind) tokens.Scope {
 	return tokens.Administer
 }
 
-// Submitting is the way by which entries leave a gateway. It checks that the request's token may still submit them, whichever call
-// has led to them, and puts their keys in the access log. After an error they must not be submitted.
+// Submitting is the way by which entries leave a gateway. It checks that the request's token may still submit them, by its scopes and
+// limits, whichever call has led to them, and puts their keys in the access log. After an error they must not be submitted.
 func Submitting(ctx context.Context, entries ...ledger.Entry) error {
 	if err := call.BrokenOff(ctx); err != nil {
 		return err
@@ -42,6 +42,9 @@ func Submitting(ctx context.Context, entries ...ledger.Entry) error {
 				return p
 			}
 		}
+	}
+	if err := WithinLimits(ctx, entries...); err != nil {
+		return err
 	}
 	if err := accesslog.Submitting(ctx, entries...); err != nil {
 		return err

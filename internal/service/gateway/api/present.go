@@ -9,4 +9,5 @@ const CatchUpPath = "/v1/catch-up"
 type Present struct {
 	Processor ledger.ProcessorID `json:"processor"`
 	Position  uint64             `json:"position" doc:"Every entry that was logged before the call is at or below it, and every entry that is first submitted afterwards is above."`
+	Limits    *TokenLimits       `json:"token_limits,omitzero" doc:"Those of the calling token, if it has any."`
 }

@@ -33,6 +33,7 @@ const (
 	ForeignAccount   Code = "foreign_account"
 	ForeignEntry     Code = "foreign_entry"
 	MissingScope     Code = "missing_scope"
+	TokenLimit       Code = "token_limit"
 	NotAuthority     Code = "not_authority"
 	NoSuchCall       Code = "no_such_call"
 	UnknownKey       Code = "unknown_key"
@@ -59,7 +60,7 @@ var Statuses = map[Code]int{
 	InvalidReference: 400, InvalidTime: 400, InvalidValue: 400, InvalidChain: 400, InvalidMessage: 400,
 	NotReturnable: 400, Inexpressible: 422,
 	SameAccount: 400, UndatedKey: 400, FutureKey: 400, BeyondHorizon: 410,
-	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, NotAuthority: 403,
+	Unauthenticated: 401, ForeignAccount: 403, ForeignEntry: 403, MissingScope: 403, TokenLimit: 403, NotAuthority: 403,
 	NoSuchCall: 404, UnknownKey: 404, UnknownAccount: 404, UnknownPosition: 404,
 	WrongMethod: 405, BodyTimeout: 408, NotCommitted: 409, RotationUnderWay: 409, TooLarge: 413, Overloaded: 429,
 	Internal: 500, Learning: 503, WrongKey: 503, SwitchNeeded: 503, Unavailable: 503,

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/escrow"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
@@ -22,14 +23,14 @@ type Service struct {
 	escrow   *escrow.Service
 	scheme   iso20022.Scheme
 
-	settlement []AccountRange
+	settlement []api.AccountRange
 	backlog    sync.Map // a set of queuedName
 	old        oldPayments
 }
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
 // the directory lists for it.
-func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []AccountRange, directory iso20022.Directory, dataDir string) *Service {
+func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []api.AccountRange, directory iso20022.Directory, dataDir string) *Service {
 	scheme := iso20022.SchemeOf(v.Genesis)
 	scheme.Directory = directory
 	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}

@@ -2,11 +2,8 @@ package messages
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -17,27 +14,6 @@ import (
 
 // This file keeps a bank from crediting a customer for money that has gone to somebody else. The payer chooses CdtrAgtAcct,
 // and only the payee's processor knows which of its accounts are its own.
-
-// AccountRange is an account, and those after it up to an index.
-type AccountRange struct {
-	First ledger.Account
-	Last  uint32
-}
-
-// UnmarshalText reads one account, such as 1:7, or several, such as 1:7-9.
-func (r *AccountRange) UnmarshalText(text []byte) error {
-	first, last, several := strings.Cut(string(text), "-")
-	account, err := ledger.ParseAccount(first)
-	end := uint64(account.Index)
-	if several && err == nil {
-		end, err = strconv.ParseUint(last, 10, 32)
-	}
-	if err != nil || end < uint64(account.Index) {
-		return fmt.Errorf("%q is neither an account, such as 1:7, nor a range of them, such as 1:7-9", text)
-	}
-	*r = AccountRange{account, uint32(end)}
-	return nil
-}
 
 // Directory answers with the banks to which the gateway routes payments.
 func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Directory], error) {
@@ -59,7 +35,7 @@ func (s *Service) misdirected(p *iso20022.Payment) bool {
 	if right, decided := s.scheme.Directory.Judge(p); decided {
 		return !right
 	}
-	return !slices.ContainsFunc(s.settlement, func(r AccountRange) bool {
+	return !slices.ContainsFunc(s.settlement, func(r api.AccountRange) bool {
 		return r.First.Index <= p.To.Index && p.To.Index <= r.Last
 	})
 }

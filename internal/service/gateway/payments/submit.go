@@ -65,6 +65,9 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		if p := s.complete(f, entries); p != nil {
 			return nil, p
 		}
+		if err := admission.WithinLimits(ctx, entries...); err != nil { // before a return's payment is looked at
+			return nil, atKey(f, err)
+		}
 		results, err := s.Commit(ctx, entries)
 		if err != nil {
 			return nil, atKey(f, err)
@@ -84,8 +87,11 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 	}
 }
 
-// atKey names the field of a key that is refused for its date, so that a caller can set that entry aside.
+// atKey names the field of an entry that is refused for its key's date or the token's limits, so that a caller can set it aside.
 func atKey(f *forms.Form, err error) error {
+	if o, found := errors.AsType[*admission.OverLimit](err); found {
+		return o.At(f.At(o.Index, o.Part))
+	}
 	if o, found := errors.AsType[*client.Objection](err); found {
 		return call.ProblemOf(err).At(f.At(o.Index, "key"))
 	}

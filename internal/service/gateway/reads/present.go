@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 )
@@ -15,5 +16,5 @@ func (s *Service) Present(ctx context.Context, _ *call.Deadline) (*call.Answer[a
 	if errors.Is(err, client.ErrForgotten) { // the log stalled for longer than the horizon
 		return nil, call.Learning()
 	}
-	return &call.Answer[api.Present]{Body: api.Present{Processor: s.Processor, Position: position}}, err
+	return &call.Answer[api.Present]{Body: api.Present{Processor: s.Processor, Position: position, Limits: admission.LimitsOf(ctx)}}, err
 }

@@ -255,12 +255,13 @@ func (s *Service) Holds(ctx context.Context, in *holdsInput) (*call.Answer[api.H
 }
 
 // Status describes the gateway.
-func (s *Service) Status(context.Context, *struct{}) (*call.Answer[api.Health], error) {
+func (s *Service) Status(ctx context.Context, _ *struct{}) (*call.Answer[api.Health], error) {
 	events, p := s.History.Position(), s.Client.Progress()
 	return &call.Answer[api.Health]{Body: api.Health{
 		Processor: s.Processor, Network: s.Network, State: p.State.String(), Position: max(p.Position, s.Writers.Answered()), EventPosition: events,
 		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending,
 		HorizonPosition: s.History.Floor(), Time: call.TimeOf(s.History.Cursor().Time), Current: s.CheckCurrent() == nil,
+		Limits: admission.LimitsOf(ctx),
 	}}, nil
 }
 

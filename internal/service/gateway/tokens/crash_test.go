@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 )
 
 // interpose has each write of a token file go through a function, until the test ends.
@@ -37,6 +39,8 @@ func TestATornWriteHarmsNoOtherToken(t *testing.T) {
 	})
 	must(t, revoke(path, "stolen"))
 	_, err = Add(path, "stolen", Read)
+	must(t, err)
+	_, err = AddLimited(path, "limited", &api.TokenLimits{MaxAmount: 100, NoIssue: true}, Pay)
 	must(t, err)
 }
 

@@ -116,7 +116,12 @@ func (s *Set) Find(header string) (*Grant, error) {
 		return nil, nil
 	}
 	last := s.last.Load()
-	return s.unlessRevoked(last.grants[sha256.Sum256([]byte(strings.TrimSpace(token)))]), last.err
+	for _, limited := range [...]bool{false, true} {
+		if g := last.grants[hashOf(strings.TrimSpace(token), limited)]; g != nil && limited == (g.Limits != nil) {
+			return s.unlessRevoked(g), last.err
+		}
+	}
+	return nil, last.err
 }
 
 // ByHash returns the grant of the token with a hash, or nil.

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -43,6 +44,8 @@ type Grant struct {
 	Name   string            `json:"name"`
 	Scopes []Scope           `json:"scopes"`
 	Hash   [sha256.Size]byte `json:"-"`
+	// Limits is nil if the token has none.
+	Limits *api.TokenLimits `json:"limits,omitzero"`
 }
 
 // ID names the token in the log.
@@ -60,9 +63,13 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // New makes a token, and the grant by which a gateway recognises it.
 func New(name string, scopes ...Scope) (token string, grant Grant, err error) {
+	return newLimited(name, nil, scopes)
+}
+
+func newLimited(name string, limits *api.TokenLimits, scopes []Scope) (token string, grant Grant, err error) {
 	token = rand.Text()
-	grant = Grant{Name: name, Scopes: scopes, Hash: sha256.Sum256([]byte(token))}
-	return token, grant, grant.check()
+	grant = Grant{Name: name, Scopes: scopes, Hash: hashOf(token, limits != nil), Limits: limits}
+	return token, grant, errors.Join(grant.check(), checkLimits(limits))
 }
 
 func (g *Grant) check() error {
@@ -94,7 +101,8 @@ func (g *Grant) Line() string {
 // a token that someone has pasted there.
 func Parse(text string) ([]Grant, error) {
 	var grants []Grant
-	for i, line := range strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n") {
+	lines := strings.Split(strings.TrimPrefix(text, byteOrderMark), "\n")
+	for i, line := range lines {
 		words := wordsOf(line)
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
@@ -108,6 +116,9 @@ func Parse(text string) ([]Grant, error) {
 			return nil, fmt.Errorf("line %d repeats the name or the hash of an earlier one", i+1)
 		}
 		grants = append(grants, grant)
+	}
+	if err := addLimits(grants, lines); err != nil {
+		return nil, err
 	}
 	return grants, nil
 }

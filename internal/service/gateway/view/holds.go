@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // The end of a hold is shown with details that only the hold has. A hold can outlast the horizon, and then validators must be
@@ -90,4 +91,21 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 		earlier[i].Hold = hold
 	}
 	return earlier, nil
+}
+
+// PayableHold returns the hold at a position, whether or not it has ended, if it is payable to the processor. It finds none only
+// once the history has that position, or all that was logged before the call.
+func (v *View) PayableHold(ctx context.Context, position uint64) (_ ledger.Entry, found bool, err error) {
+	overtime, _, cancel := v.Overtime(ctx)
+	defer cancel()
+	if position <= v.Client.Progress().Position {
+		err = v.History.Await(overtime, position)
+	} else {
+		err = v.CatchUp(overtime)
+	}
+	if err != nil {
+		return ledger.Entry{}, false, err
+	}
+	e, found, err := v.EventAt(ctx, position)
+	return e.Entry, found && e.Outcome == ledger.Held && e.To.Processor == v.Processor, err
 }
