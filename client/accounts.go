@@ -19,7 +19,7 @@ func (c *Client) Accounts(ctx context.Context, minPosition uint64, first uint32)
 	}
 	b, err := c.Balances(ctx, minPosition, accounts...)
 	if end := slices.Index(b.Amounts, -1); end >= 0 { // accounts are opened in order
-		b.Amounts, b.Held, b.Frozen, b.Embargoed = b.Amounts[:end], b.Held[:end], b.Frozen[:end], b.Embargoed[:end]
+		b.Amounts, b.Held, b.Frozen, b.Embargoed, b.Closed = b.Amounts[:end], b.Held[:end], b.Frozen[:end], b.Embargoed[:end], b.Closed[:end]
 	}
 	return b, err
 }

@@ -48,7 +48,7 @@ func (c *Client) AcceptPart(ctx context.Context, key ledger.Key, hold uint64, am
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Accept, Key: key, Resolves: hold, Amount: amount})
 }
 
-// Refuse gives the hold at a position back to its payer.
+// Refuse gives the hold at a position back to its payer. The authority may also refuse one from an embargoed account or a suspended processor.
 func (c *Client) Refuse(ctx context.Context, key ledger.Key, hold uint64) (Result, error) {
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Refuse, Key: key, Resolves: hold})
 }
@@ -71,6 +71,18 @@ func (c *Client) Embargo(ctx context.Context, key ledger.Key, account ledger.Acc
 // Lift ends an embargo. If the account's own processor has frozen it too, it stays frozen.
 func (c *Client) Lift(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Lift, Key: key, To: account})
+}
+
+// Permit lets one transfer out of an account that the processor has frozen or, as the authority, embargoed. That must have exactly
+// this payee and amount. Freezing or unfreezing the account withdraws the permit. This takes protocol 6.
+func (c *Client) Permit(ctx context.Context, key ledger.Key, from, to ledger.Account, amount int64) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Permit, Key: key, From: from, To: to, Amount: amount})
+}
+
+// CloseAccount closes one of the processor's accounts for good. The outcome is ledger.Closed, or ledger.NotEmpty if the account has money,
+// or an open hold from or to it. This takes protocol 6.
+func (c *Client) CloseAccount(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Close, Key: key, From: account})
 }
 
 // ProveBalance returns a receipt whose Balance is that of one of the processor's accounts at the receipt's position.

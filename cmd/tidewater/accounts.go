@@ -91,6 +91,9 @@ func describeBalance(b *api.Balance) string {
 	if b.Embargoed {
 		text += " by the authority"
 	}
+	if b.Closed {
+		text += ", closed"
+	}
 	return text
 }
 

@@ -43,6 +43,9 @@ type Fleet struct {
 	net  memnet.Net
 	host *memnet.Host // the test's own
 	logs string
+
+	enacted *ledger.Roster // see Enact
+	enactor *client.Client
 }
 
 // Test runs a test under testing/synctest, with a network of the shape that flags of `tidewater dev` give. It starts no gateway.

@@ -39,11 +39,14 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 	return quota, quota.CheckUnder(ledger.Params{BatchBytes: ledger.WideScale * ledger.MaxBatchBytes}) // the roster has the last word
 }
 
-// changeRules adds the changes of quotas, of operators' keys and of the threshold to an amendment.
+// changeRules adds the changes of quotas and limits, of operators' keys and of the threshold to an amendment.
 func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error {
 	a.Threshold = c.Threshold
 	for _, p := range slices.Sorted(maps.Keys(c.Quotas)) {
 		a.Quotas = append(a.Quotas, ledger.QuotaChange{Processor: p, Quota: c.Quotas[p]})
+	}
+	for _, p := range slices.Sorted(maps.Keys(c.Limits)) {
+		a.Limits = append(a.Limits, ledger.LimitChange{Processor: p, Limits: c.Limits[p]})
 	}
 	for _, m := range c.RekeyOperators {
 		if err := m.Check(); err != nil {
@@ -109,6 +112,7 @@ func (r *Review) describeProcessors() {
 func (r *Review) describeRules() {
 	for book := range len(r.After.Processors) + 1 {
 		p := ledger.BookOwner(book)
+		r.describeLimits(p)
 		before, after := r.Before.Quota(p), r.After.Quota(p)
 		for _, bound := range []struct {
 			name          string

@@ -236,6 +236,18 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.deepEqual(outcomes(await authority.embargo([{ key: newKey(), account: "1:2", frozen: false }])), ["posted"]);
   });
 
+  test("a permit lets a frozen account's money out, and the account is then closed", async () => {
+    const [opened] = await payee.open([{ key: newKey() }]);
+    const account = opened!.account!;
+    await payer.pay(transfer("0:31", account, 9));
+    await payee.freeze([{ key: newKey(), account, frozen: true }]);
+    const [permit] = await payee.permit([{ key: newKey(), from: account, to: "0:31", amount: "9" }]);
+    assert.equal(verifier.verify(await payee.receiptAt(permit!.position!)).entry?.kind, "permit");
+    assert.deepEqual(outcomes(await payee.transfer([transfer(account, "0:31", 9)])), ["posted"]);
+    assert.deepEqual(outcomes(await payee.closeAccounts([{ key: newKey(), account }])), ["closed"]);
+    assert.deepEqual(outcomes(await payer.transfer([transfer("0:31", account, 1)])), ["account_closed"]);
+  });
+
   test("an account is opened, and money is issued to it and redeemed", async () => {
     const authority = new Gateway(network.processes.authority);
     const [opened] = await payee.open([{ key: newKey(), profile: "customer 8812" }]);

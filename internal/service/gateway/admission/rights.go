@@ -60,7 +60,7 @@ func (who *caller) checkLimits(ctx context.Context, e *ledger.Entry) (part strin
 		return "", nil, nil
 	case e.Kind == ledger.Redeem:
 		part = ""
-	case e.Kind.Moves():
+	case e.Kind.Moves() || e.Kind == ledger.Permit:
 	case e.Kind.Resolves():
 		return who.checkAnswer(ctx, e)
 	case e.Kind.NamesAccount():

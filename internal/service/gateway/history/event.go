@@ -17,8 +17,11 @@ const chunkBytes = 2 << 10
 // Its Bytes are nil.
 type Event = ledger.Logged
 
-// IsEvent reports whether an entry is an event for those who are party to it.
-func IsEvent(l *ledger.Logged) bool {
+// IsEvent reports whether an entry is an event for a processor that has sent it, or is told of it.
+func IsEvent(l *ledger.Logged, p ledger.ProcessorID) bool {
+	if l.Overrules() { // the authority need be no party to the hold that it refuses
+		return p == l.Hold.From.Processor || p == l.Hold.To.Processor
+	}
 	return l.Outcome.Succeeded() && (l.Kind.Moves() || l.Kind.Resolves())
 }
 
@@ -26,7 +29,7 @@ func IsEvent(l *ledger.Logged) bool {
 const timeBytes = 8
 
 // chunksOf encodes a block's events.
-func chunksOf(news *client.News) []page {
+func chunksOf(news *client.News, p ledger.ProcessorID) []page {
 	var chunks []page
 	var data []byte
 	var last uint64
@@ -35,7 +38,7 @@ func chunksOf(news *client.News) []page {
 		data = data[:0]
 	}
 	news.Update.EachWithCredits(func(l *ledger.Logged) {
-		if !IsEvent(l) {
+		if !IsEvent(l, p) {
 			return
 		}
 		if len(data) == 0 {

@@ -108,6 +108,10 @@ func (x *exchange) lookForEnd(ctx context.Context, i int, after uint64) (through
 	if end.Position == 0 {
 		return through, err
 	}
+	if end.Overrules() {
+		x.statuses[i] = iso20022.Overruled(hold)
+		return math.MaxUint64, nil
+	}
 	answer, _ := x.decrypt(&end.Entry, end.Position, end.Hold.To.Processor, end.Hold.From.Processor)
 	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, answer)
 	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {

@@ -43,11 +43,11 @@ func (s *Service) checkEntry(e *ledger.Entry) *api.Problem {
 		return s.Foreign(e.From).At("account")
 	case e.Kind == ledger.Refuse && e.Amount != 0:
 		return api.Problemf(api.InvalidAmount, "a refusal releases the whole hold; to release part, accept the rest").At("amount")
-	case !e.Kind.Moves():
+	case !e.Kind.Moves() && e.Kind != ledger.Permit:
 		return nil
-	case e.From.Processor != s.Processor:
+	case e.From.Processor != s.Processor && (e.Kind != ledger.Permit || s.Processor != ledger.Authority):
 		return s.Foreign(e.From).At("from")
-	case e.Kind == ledger.Transfer && e.From == e.To:
+	case (e.Kind == ledger.Transfer || e.Kind == ledger.Permit) && e.From == e.To:
 		return api.Problemf(api.SameAccount, "from and to are both %s; pay another account", e.To).At("to")
 	}
 	return nil

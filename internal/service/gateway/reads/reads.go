@@ -83,7 +83,7 @@ func showEntry(e *ledger.Entry) (*api.Transfer, *api.Entry) {
 		Kind: e.Kind, Key: e.Key, Amount: e.Amount, Body: e.Body, Hold: e.Resolves, Deadline: call.TimeOf(e.Deadline),
 		Reference: e.Reference, Memo: e.Memo, RawMemo: e.RawMemo,
 	}
-	if e.Kind.Moves() {
+	if e.Kind.Moves() || e.Kind == ledger.Permit {
 		shown.From, shown.To = &e.From, &e.To
 	} else if e.Kind.NamesAccount() {
 		shown.From = &e.From
@@ -222,7 +222,8 @@ func (s *Service) read(ctx context.Context, floor call.Floor, field string, name
 
 func showBalance(account ledger.Account, read *client.Balances, i int) api.Balance {
 	return api.Balance{
-		Account: account, Balance: read.Amounts[i], Held: read.Held[i], Frozen: read.Frozen[i], Embargoed: read.Embargoed[i], Position: read.Position,
+		Account: account, Balance: read.Amounts[i], Held: read.Held[i], Frozen: read.Frozen[i], Embargoed: read.Embargoed[i],
+		Closed: read.Closed[i], Position: read.Position,
 	}
 }
 

@@ -52,7 +52,7 @@ func (v *View) EventOf(e *history.Event, earlier *Earlier) api.Event {
 	}
 	if e.EndsHold() {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Settled(&e.Entry), e.Hold.Position
-		event.Released = e.Hold.Amount - event.Amount
+		event.Released, event.ByAuthority = e.Hold.Amount-event.Amount, e.Overrules()
 	}
 	if shown := client.StorableReference(event.Reference); shown != event.Reference {
 		event.Reference, event.ReferenceHex = shown, hex.EncodeToString([]byte(event.Reference))

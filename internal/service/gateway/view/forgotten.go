@@ -28,7 +28,7 @@ func (v *View) EventAt(ctx context.Context, position uint64) (history.Event, boo
 	}
 	ours := e.Processor == v.Processor
 	e.Notifies(func(p ledger.ProcessorID) { ours = ours || p == v.Processor })
-	return e, err == nil && ours && history.IsEvent(&e), err
+	return e, err == nil && ours && history.IsEvent(&e, v.Processor), err
 }
 
 // End is that of the history. If an older release has left it out of the index, the log is searched.

@@ -77,6 +77,7 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   const protocol = amendment.protocol || roster.protocol;
   demand(!amendment.protocol || protocol > roster.protocol, "roster", "an amendment can only raise the protocol");
   demand(roster.protocol >= 4 || !amendment.new_operators.length, "roster", "no operator can join before protocol 4");
+  demand(roster.protocol >= 6 || !amendment.limits.length, "roster", "no limit can be set before protocol 6");
   const validators = [...roster.validators];
   const operatorOf = [...roster.operatorOf];
   for (const change of amendment.validators) {

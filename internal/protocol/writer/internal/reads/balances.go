@@ -52,13 +52,14 @@ func balancesOf(mirror *accounts.Mirror, asked []ledger.Account, position uint64
 	n := len(asked)
 	b := env.Balances{
 		Position: position, Amounts: make([]int64, n), Held: make([]int64, n), Frozen: make([]bool, n), Embargoed: make([]bool, n),
+		Closed: make([]bool, n),
 	}
 	for i, account := range asked {
 		b.Amounts[i] = -1
 		if mirror.Opened(account.Index) {
 			balance := mirror.Balance(account.Index)
 			b.Amounts[i], b.Held[i], b.Frozen[i] = balance.Available, balance.Held, balance.Frozen
-			b.Embargoed[i] = mirror.Embargoed(account.Index)
+			b.Embargoed[i], b.Closed[i] = mirror.Embargoed(account.Index), mirror.Closed(account.Index)
 		}
 	}
 	return b
