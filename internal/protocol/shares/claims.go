@@ -19,10 +19,10 @@ const (
 // gossip spreads claims without a connection of its own. In each beat every validator signs one claim, at a moment of its own, and
 // asks a few neighbours, one at a time, for the claims that it lacks. So it receives and checks each claim once.
 type gossip struct {
+	*env
 	claims    map[ledger.ValidatorID]*wire.Claim // the latest of each; all are verified, and of the fleet in force
 	witnesses map[mark]map[ledger.ValidatorID]bool
-	phase     time.Duration        // of its claim, in a beat
-	whole     []ledger.ValidatorID // the others that keep every block, as of the last review
+	phase     time.Duration // of its claim, in a beat
 
 	nextPull  time.Time
 	pulled    uint64 // the request that may be answered
@@ -30,6 +30,10 @@ type gossip struct {
 	unchecked []wire.Claim
 	told      map[ledger.ValidatorID]int // claims sent to each in this beat
 	news      bool                       // since the last review
+}
+
+func newGossip(e *env) gossip {
+	return gossip{env: e, phase: time.Duration(e.random.Int64N(int64(e.period * 3 / 4))), told: map[ledger.ValidatorID]int{}}
 }
 
 // mark is what honest validators that keep up all say in one beat.
@@ -52,38 +56,99 @@ func beatOf(g *ledger.Genesis) time.Duration {
 	return min(max(time.Duration(g.Params.EpochRounds)*g.Params.Round, 2*time.Second), time.Minute)
 }
 
-func (k *Keeper) fresh(beat uint64) bool { return beat <= k.beat && k.beat-beat < freshBeats }
+func (g *gossip) fresh(beat uint64) bool { return beat <= g.beat && g.beat-beat < freshBeats }
 
 // lacks is a validator's byte in GetClaims.
-func (k *Keeper) lacks(id ledger.ValidatorID) uint64 {
-	if id == k.Self || !k.view.Books.Roster.Has(id) {
+func (g *gossip) lacks(id ledger.ValidatorID) uint64 {
+	if id == g.Self || !g.view.Books.Roster.Has(id) {
 		return 0
-	} else if c := k.claims[id]; c != nil {
-		return k.beat - c.Beat
+	} else if c := g.claims[id]; c != nil {
+		return g.beat - c.Beat
 	}
 	return freshBeats
 }
 
-func (k *Keeper) forgetStale() {
-	for id, c := range k.claims {
-		if !k.fresh(c.Beat) {
-			delete(k.claims, id)
+func (g *gossip) forgetStale() {
+	for id, c := range g.claims {
+		if !g.fresh(c.Beat) {
+			delete(g.claims, id)
 		}
 	}
-	for m := range k.witnesses {
-		if !k.fresh(m.beat) {
-			delete(k.witnesses, m)
+	for m := range g.witnesses {
+		if !g.fresh(m.beat) {
+			delete(g.witnesses, m)
 		}
 	}
-	clear(k.told)
+	clear(g.told)
 }
 
-func (k *Keeper) record(c wire.Claim) {
+func (g *gossip) record(c wire.Claim) {
 	m := mark{c.Beat, c.Volumes, c.Head}
-	if k.witnesses[m] == nil {
-		k.witnesses[m] = map[ledger.ValidatorID]bool{}
+	if g.witnesses[m] == nil {
+		g.witnesses[m] = map[ledger.ValidatorID]bool{}
 	}
-	k.claims[c.Validator], k.witnesses[m][c.Validator], k.news = &c, true, true
+	g.claims[c.Validator], g.witnesses[m][c.Validator], g.news = &c, true, true
+}
+
+func (g *gossip) pull(now time.Time, hurried bool) {
+	if len(g.view.Neighbours) == 0 || len(g.unchecked) > 0 {
+		return
+	}
+	if !now.Before(g.nextPull) {
+		pause := g.period / time.Duration(2*bits.Len(uint(len(g.places))))
+		if hurried {
+			pause = min(pause, 2*g.Timing.Seal)
+		}
+		g.nextPull = now.Add(g.about(max(pause, g.Timing.Seal)))
+		g.pulled, g.partner = g.random.Uint64(), g.view.Neighbours[g.random.IntN(len(g.view.Neighbours))]
+		m := &wire.GetClaims{Request: g.pulled, Beat: g.beat, Fleet: g.fleet, Lacks: make([]byte, len(g.view.Books.Roster.Validators))}
+		for id := range m.Lacks {
+			m.Lacks[id] = byte(g.lacks(ledger.ValidatorID(id)))
+		}
+		g.send(g.partner, m)
+	}
+	g.wake(g.nextPull)
+}
+
+// tell gives one validator up to twice the fleet's claims in a beat, which is more than an honest one lacks.
+func (g *gossip) tell(to ledger.ValidatorID, m *wire.GetClaims) {
+	if m.Fleet != g.fleet || g.told[to] >= 2*len(g.places) {
+		return
+	}
+	answer := &wire.Claims{Request: m.Request}
+	for id, lacks := range m.Lacks {
+		if c := g.claims[ledger.ValidatorID(id)]; c != nil && c.Beat <= m.Beat && c.Beat+uint64(lacks) > m.Beat {
+			answer.Claims = append(answer.Claims, *c)
+		}
+	}
+	if g.told[to] += max(len(answer.Claims), 1); len(answer.Claims) > 0 {
+		g.send(to, answer)
+	}
+}
+
+func (g *gossip) receiveClaims(now time.Time, from ledger.ValidatorID, m *wire.Claims) {
+	if from == g.partner && m.Request == g.pulled && g.pulled != 0 {
+		g.pulled, g.unchecked = 0, m.Claims[:min(len(m.Claims), len(g.places))]
+		g.workAt(now)
+	}
+}
+
+// checkClaims stops at an answer's first false signature.
+func (g *gossip) checkClaims(time.Time) bool {
+	some := g.unchecked[:min(len(g.unchecked), checksPerSlice)]
+	g.unchecked = g.unchecked[len(some):]
+	for _, c := range some {
+		if !g.fresh(c.Beat) || c.Beat+g.lacks(c.Validator) <= g.beat {
+			continue
+		}
+		if !g.view.Books.Roster.Validators[c.Validator].Identity.Verify(c.Message(g.fleet), c.Signature) {
+			g.note("false_source", "validator %d: a claim that validator %d did not sign", g.partner, c.Validator)
+			g.unchecked = nil
+			break
+		}
+		g.record(c)
+	}
+	return len(some) > 0
 }
 
 // claim signs this beat's claim when that is due. It speaks of the volumes that had ended well before the beat, so that
@@ -105,75 +170,4 @@ func (k *Keeper) claim(time.Time) bool {
 	c.Signature = k.Identity.Sign(c.Message(k.fleet))
 	k.record(c)
 	return true
-}
-
-func (k *Keeper) pull(now time.Time) {
-	if len(k.view.Neighbours) == 0 || len(k.unchecked) > 0 {
-		return
-	}
-	if !now.Before(k.nextPull) {
-		pause := k.period / time.Duration(2*bits.Len(uint(len(k.places))))
-		if k.unsettled {
-			pause = min(pause, 2*k.Timing.Seal)
-		}
-		k.nextPull = now.Add(k.about(max(pause, k.Timing.Seal)))
-		k.pulled, k.partner = k.random.Uint64(), k.view.Neighbours[k.random.IntN(len(k.view.Neighbours))]
-		m := &wire.GetClaims{Request: k.pulled, Beat: k.beat, Fleet: k.fleet, Lacks: make([]byte, len(k.view.Books.Roster.Validators))}
-		for id := range m.Lacks {
-			m.Lacks[id] = byte(k.lacks(ledger.ValidatorID(id)))
-		}
-		k.send(k.partner, m)
-	}
-	k.wake(k.nextPull)
-}
-
-// tell gives one validator up to twice the fleet's claims in a beat, which is more than an honest one lacks.
-func (k *Keeper) tell(to ledger.ValidatorID, m *wire.GetClaims) {
-	if m.Fleet != k.fleet || k.told[to] >= 2*len(k.places) {
-		return
-	}
-	answer := &wire.Claims{Request: m.Request}
-	for id, lacks := range m.Lacks {
-		if c := k.claims[ledger.ValidatorID(id)]; c != nil && c.Beat <= m.Beat && c.Beat+uint64(lacks) > m.Beat {
-			answer.Claims = append(answer.Claims, *c)
-		}
-	}
-	if k.told[to] += max(len(answer.Claims), 1); len(answer.Claims) > 0 {
-		k.send(to, answer)
-	}
-}
-
-func (k *Keeper) receiveClaims(now time.Time, from ledger.ValidatorID, m *wire.Claims) {
-	if from == k.partner && m.Request == k.pulled && k.pulled != 0 {
-		k.pulled, k.unchecked = 0, m.Claims[:min(len(m.Claims), len(k.places))]
-		k.workAt(now)
-	}
-}
-
-// checkClaims stops at an answer's first false signature.
-func (k *Keeper) checkClaims(time.Time) bool {
-	some := k.unchecked[:min(len(k.unchecked), checksPerSlice)]
-	k.unchecked = k.unchecked[len(some):]
-	for _, c := range some {
-		if !k.fresh(c.Beat) || c.Beat+k.lacks(c.Validator) <= k.beat {
-			continue
-		}
-		if !k.view.Books.Roster.Validators[c.Validator].Identity.Verify(c.Message(k.fleet), c.Signature) {
-			k.note("false_source", "validator %d: a claim that validator %d did not sign", k.partner, c.Validator)
-			k.unchecked = nil
-			break
-		}
-		k.record(c)
-	}
-	return len(some) > 0
-}
-
-// someWhole draws a few of the validators that say that they keep every block.
-func (k *Keeper) someWhole() (ids []ledger.ValidatorID) {
-	for i := range min(wholeSources, len(k.whole)) {
-		j := i + k.random.IntN(len(k.whole)-i)
-		k.whole[i], k.whole[j] = k.whole[j], k.whole[i]
-		ids = append(ids, k.whole[i])
-	}
-	return ids
 }

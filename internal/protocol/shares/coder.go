@@ -38,14 +38,6 @@ func (k *Keeper) ends() bool {
 
 func (c Code) volumeBytes() int { return max(c.Needed*shardBytes, minVolumeBytes) }
 
-// frontier returns the first height that is in no volume on this disk. It is 1 while the origin is unknown.
-func (k *Keeper) frontier() uint64 {
-	if k.last != nil {
-		return k.last.Last + 1
-	}
-	return max(k.origin, 1)
-}
-
 // behind reports whether the keeper has yet to code volumes that had ended when it reached the present, or that the fleet holds.
 func (k *Keeper) behind() bool {
 	next := k.frontier()
@@ -156,9 +148,8 @@ func (k *Keeper) encode(now time.Time) bool {
 		k.note("coding_failed", "volume %d: %v", e.volume.Number, err)
 		k.coder, k.nextTry = coder{}, now.Add(k.period)
 	} else if done {
-		k.encoding, k.spare, k.last = nil, e.data, e.volume
-		k.recent = append(k.recent[max(0, len(k.recent)+1-maxRecent):], summarize(e.volume))
-		if !k.put(e.volume, e.share) {
+		k.encoding, k.spare = nil, e.data
+		if k.extend(e.volume); !k.put(e.volume, e.share) {
 			k.doubt()
 		}
 	}

@@ -1,0 +1,23 @@
+package shares
+
+import (
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+// Serve answers a validator, and nobody else may ask: a shard has every processor's entries. It may wait for the disk.
+func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
+	answer := &wire.Shard{Request: m.Request}
+	v, err := disk.Volume(m.Volume &^ ofProfiles)
+	if err != nil {
+		return answer
+	}
+	if m.Index == wire.Descriptor {
+		answer.Data = canon.Encode(v)
+	} else if share, err := disk.Share(v); err == nil && share.Index == m.Index && len(share.Data) > 0 {
+		answer.Data = share.Data
+	} else if int(m.Index) < c.Needed {
+		answer.Data, _ = c.cut(disk, v, int(m.Index)) // none, if it lacks those blocks
+	}
+	return answer
+}
