@@ -84,6 +84,8 @@ func (c *coding) hoard(m *machine) {
 			return []wire.Message{nil, c.w.garble(&wire.Shard{Request: answer.Request, Data: append([]byte{1}, answer.Data...)}), &wire.Shard{Request: answer.Request}}[way]
 		case *wire.Claims:
 			return c.overclaim(m, answer)
+		case *wire.Vouchers:
+			return c.misname(m, answer)
 		}
 		return message
 	})
@@ -103,6 +105,27 @@ func (c *coding) overclaim(by *machine, truth *wire.Claims) wire.Message {
 			claim.Signature = signer.config.Identity.Sign(claim.Message(shares.FleetOf(by.view().Books.Roster)))
 			lie.Claims = append(lie.Claims, claim)
 		}
+	}
+	return lie
+}
+
+// misname has all the hoarders that a lot has drawn vouch for a false hash of one shard.
+func (c *coding) misname(by *machine, truth *wire.Vouchers) wire.Message {
+	lie := &wire.Vouchers{Request: truth.Request}
+	for _, t := range truth.Tallies {
+		if len(t.Hashes) == 0 {
+			continue
+		}
+		t.Hashes, t.Vouchers = slices.Clone(t.Hashes), nil
+		t.Hashes[int(t.Lot[0])%len(t.Hashes)][0]++
+		t.Digest = wire.DigestOf(t.Hashes)
+		for seat, id := range shares.Coders(t.Lot, shares.Places(by.view().Books.Roster)) {
+			if m := c.w.byID[id]; c.hoarders[m] {
+				t.Vouchers = append(t.Vouchers, wire.Voucher{Seat: uint16(seat), Signature: m.config.Identity.Sign(wire.Vouched(t.Lot, t.Digest))})
+			}
+		}
+		lie.Tallies = append(lie.Tallies, t)
+		c.w.result.Events["false vouchers"]++
 	}
 	return lie
 }
@@ -234,6 +257,9 @@ func (c *coding) sawPut(m *machine, v *shares.Volume, share shares.Share) {
 	}
 	if v.Hash() != c.volumes[v.Number].Hash() {
 		c.w.fail("%s has coded volume %d otherwise than another", m.name, v.Number)
+	}
+	if m.keeper.Status().CodedByOthers > 0 {
+		c.w.result.Events["coded by others"]++
 	}
 	if !c.hoarders[m] && len(share.Data) > 0 {
 		c.everPut[v.Number][m] = true

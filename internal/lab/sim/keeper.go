@@ -92,7 +92,7 @@ func (m *machine) replicaConfig() catchup.Config {
 	if m.w.coding == nil {
 		return catchup.Config{Config: m.config}
 	}
-	config := shares.Config{Self: m.id, Identity: m.config.Identity, Timing: m.config.Timing}
+	config := shares.Config{Self: m.id, Identity: m.config.Identity, Timing: m.config.Timing, LeastVouched: 1}
 	config.Retention = catchup.Retention{Keep: m.w.coding.keep, Whole: m == m.w.coding.whole}
 	m.w.fill(config.Seed[:])
 	disk := keepersDisk{m.disk, m}

@@ -76,7 +76,7 @@ func TestMoreScenariosAreReproduced(t *testing.T) {
 
 func TestCodedHistoryOutlivesEveryFaultAtOnce(t *testing.T) {
 	t.Parallel()
-	requireReached(t, sweep(t, 12, only(t, "coded-history")), "drop in the storm", "shares wiped", "volumes_adopted", "fault: rot",
+	requireReached(t, sweep(t, 12, only(t, "coded-history")), "drop in the storm", "false vouchers", "coded by others", "shares wiped", "volumes_adopted", "fault: rot",
 		"fault: blackout", "amendment", "block read from shares", "false_source")
 	first := Run(147, named(t, "coded-history"), Options{})
 	if requirePassed(t, first); Run(147, named(t, "coded-history"), Options{}).Digest != first.Digest {

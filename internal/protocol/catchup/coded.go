@@ -33,6 +33,10 @@ type Coded struct {
 	Unchecked   uint64 `json:"unchecked_shares"` // that it has yet to read back or to fetch
 	Claims      int    `json:"claims"`           // validators whose fresh claims it has
 	RepairBytes uint64 `json:"repair_bytes"`     // that this process has fetched for its shares
+	// Waiting counts the volumes that are packed and not stored yet. The others count those that this process has stored, by who worked out their hashes.
+	Waiting       int    `json:"waiting_volumes"`
+	CodedAlone    uint64 `json:"coded_alone"`
+	CodedByOthers uint64 `json:"coded_by_others"`
 	// Pages is how many of the founding pages of profiles are coded. PagesUnsettled means that it is asking whether any are.
 	Pages          uint64 `json:"profile_pages,omitzero"`
 	PagesUnsettled bool   `json:"-"`

@@ -27,6 +27,9 @@ type fleet struct {
 	traffic *testnet.Traffic
 	sent    map[string]int // messages, by name
 	bytes   map[string]int
+
+	leastVouched int // for members that start
+	overheard    func(from, to *member, m wire.Message) (taken bool)
 }
 
 type member struct {
@@ -48,11 +51,13 @@ type member struct {
 }
 
 func newFleet(t testing.TB, committees, size int) *fleet {
+	return fleetOf(t, testnet.Shape{Committees: committees, Size: size, EpochRounds: 10, Protocol: ledger.LatestProtocol})
+}
+
+func fleetOf(t testing.TB, shape testnet.Shape) *fleet {
 	f := &fleet{TB: t, now: testnet.Start, sent: map[string]int{}, bytes: map[string]int{}}
-	f.Sealer = testnet.New(testnet.Shape{
-		Committees: committees, Size: size, Regions: 4, EpochRounds: 10, Protocol: ledger.LatestProtocol,
-		Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 },
-	}).Sealer()
+	shape.Regions, shape.Edit = 4, func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }
+	f.Sealer = testnet.New(shape).Sealer()
 	f.code, _ = CodeOf(f.Network.Genesis)
 	f.traffic = f.Traffic(1)
 	for _, id := range f.Network.Roster.Fleet {
@@ -64,6 +69,7 @@ func newFleet(t testing.TB, committees, size int) *fleet {
 
 func (m *member) start(retention catchup.Retention) {
 	config := Config{Self: m.id, Identity: m.f.Network.Identities[m.id], Timing: validator.DefaultTiming(ledger.DefaultRound), Retention: retention}
+	config.LeastVouched = m.f.leastVouched
 	config.Seed = canon.Sum("seed", config.Identity[:], []byte(m.f.now.String()))
 	m.Keeper, m.events, m.down = New(m.f.now, config, m.store(), m.sees()), map[string]int{}, false
 }
@@ -201,7 +207,7 @@ func (f *fleet) deliver(from, to *member, m wire.Message) {
 	if from.tell != nil {
 		m = from.tell(m)
 	}
-	if m == nil || to.down {
+	if m == nil || to.down || f.overheard != nil && f.overheard(from, to, m) {
 		return
 	}
 	f.sent[wire.Name(m)]++

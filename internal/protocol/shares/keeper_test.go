@@ -235,7 +235,7 @@ func TestLargeVolumesAreDecodedFromParity(t *testing.T) {
 	}
 }
 
-var committees = flag.Int("committees", 2, "of 30 validators, in the test of gossip")
+var committees = flag.Int("committees", 2, "of 30 validators, in the tests of gossip")
 
 func TestEachClaimIsReceivedAboutOnce(t *testing.T) {
 	f := newFleet(t, *committees, 30)

@@ -45,6 +45,7 @@ type workbench struct {
 	Code
 	rs           reedsolomon.Encoder
 	room, pieces [][]byte
+	units        [][]byte // see weights
 }
 
 func (w *workbench) prepare() (err error) {
@@ -61,6 +62,7 @@ type encoding struct {
 	data   []byte
 	share  Share
 	sums   []hash.Hash
+	summed int // plain shards, in stepOwn
 }
 
 func (e *encoding) step(w *workbench) (done bool, err error) {

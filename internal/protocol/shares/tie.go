@@ -66,7 +66,7 @@ func (k *Keeper) goBackTo(v *Volume) {
 	if k.origin = 0; k.foundedCoded {
 		k.origin = 1
 	}
-	k.last, k.recent, k.coder, k.untied = nil, nil, coder{}, false
+	k.last, k.recent, k.underway, k.untied = nil, nil, underway{}, false
 	k.heldFrom, k.pass = k.origin, pass{reached: k.origin}
 }
 

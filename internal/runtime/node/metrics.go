@@ -105,6 +105,7 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 	gauge("unchecked_blocks", "Old blocks still to read back since the start.", float64(s.UncheckedBlocks))
 	gauge("unchecked_profile_pages", "Pages of profiles still to read back since the start.", float64(s.UncheckedPages))
 	gauge("unchecked_shares", "Shares of coded history still to read back or to fetch.", float64(s.Coded.Unchecked))
+	gauge("waiting_volumes", "Volumes of history that are packed, and wait to be coded or vouched for.", float64(s.Coded.Waiting))
 	gauge("safely_coded_height", "The height up to which enough validators have shown their shares.", float64(s.Coded.Safe))
 	h := r.feed.latest()
 	gauge("last_block_timestamp_seconds", "When the last block came.", float64(h.at.UnixMilli())/1e3)
