@@ -40,6 +40,14 @@ func (e *env) active() bool {
 
 func (e *env) indexOf(volume uint64) int { return e.code.Deal(volume, e.place+1)[e.place] }
 
+// pace returns how many bytes of shares may be read back in a second.
+func (e *env) pace(now time.Time) int {
+	if e.Spare == nil {
+		return threadPace / 4
+	}
+	return max(int(min(e.Spare(now), 1)*threadPace), scrubPace)
+}
+
 // about returns from half to one and a half times a length, so that the fleet does nothing in step.
 func (e *env) about(d time.Duration) time.Duration {
 	return d/2 + time.Duration(e.random.Int64N(int64(d)+1))

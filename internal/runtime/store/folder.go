@@ -154,21 +154,26 @@ func (f folder) loadAt(name string, at int64, values ...canon.Value) error {
 	if err != nil {
 		return err
 	}
+	return decodeValues(f.join(name), file, at, info.Size(), values...)
+}
+
+// decodeValues is load for a part of an open file.
+func decodeValues(path string, file io.ReaderAt, at, end int64, values ...canon.Value) error {
 	for _, v := range values {
 		if v == nil {
 			return nil
 		}
-		body, err := readValue(file, at, info.Size())
+		body, err := readValue(file, at, end)
 		if err != nil {
 			return err
 		}
-		if err := format.Decode(f.join(name), body, v); err != nil {
+		if err := format.Decode(path, body, v); err != nil {
 			return err
 		}
 		at += valueHeaderBytes + int64(len(body))
 	}
-	if _, err := readValue(file, at, info.Size()); err == nil {
-		return &format.Unknown{File: f.join(name), Reason: errors.New("it has a further part")}
+	if _, err := readValue(file, at, end); err == nil {
+		return &format.Unknown{File: path, Reason: errors.New("it has a further part")}
 	}
 	return nil
 }

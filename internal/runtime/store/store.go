@@ -14,7 +14,7 @@
 //	safe          the height up to which enough validators have shown their shares
 //	tentative     the first segment of a restoration that has not finished; an empty file has that number in its name
 //	validator     whose folder it is: the validator's ID, plus one
-//	volumes/      coded history: each volume's descriptor, with this validator's share
+//	volumes/      coded history: each volume's descriptor, with this validator's share; old ones are bound into tomes
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -294,6 +294,8 @@ func (s *Store) release() {
 	s.wal.active.close()
 	s.history.close()
 	s.tree.close()
+	s.dropDraft()
+	s.profileShelf.dropDraft()
 	if s.checkpoints != nil {
 		s.checkpoints.close()
 	}

@@ -17,40 +17,74 @@ import (
 // volumesInFolder keeps folders small, so that a start lists little however long the log is.
 const volumesInFolder = 4096
 
-// shelf is coded history, or coded profiles: a file for each volume, with its descriptor and this validator's share. Nothing of them stays in memory.
+// shelf is coded history, or coded profiles: each volume's descriptor, with this validator's share. A volume has a file of its own until
+// it is bound into a tome. Nothing of them stays in memory.
 type shelf struct {
-	store  *Store
+	health health
 	dir    folder
 	groups []string // the folders that the start found
 	count  atomic.Uint64
 	ready  folder // that put has last made durable
+	tomes  tomes
 }
 
-var _ shares.Disk = (*Store)(nil)
+// health is all that a shelf needs of its store.
+type health interface {
+	Err() error
+	fail(error) error
+	stopIfUnknown(error) error
+}
 
 // open finds the highest volume.
-func (h *shelf) open(s *Store, root folder, name string) error {
-	dir, groups, err := root.sub(name)
-	h.store, h.dir = s, dir
-	h.groups = slices.DeleteFunc(groups, func(name string) bool { return errorOf(strconv.ParseUint(name, 10, 62)) != nil })
+func (h *shelf) open(s health, root folder, name string) error {
+	dir, names, err := root.sub(name)
+	h.health, h.dir = s, dir
+	h.count.Store(h.tomes.list(names))
+	if err = cmp.Or(err, h.tomes.scrubbed.open(dir, "scrubbed")); err != nil {
+		return err
+	}
+	h.groups = slices.DeleteFunc(names, func(name string) bool { return errorOf(strconv.ParseUint(name, 10, 62)) != nil })
 	for _, group := range slices.Backward(h.groups) {
-		_, names, err := dir.sub(group)
+		in, names, err := dir.sub(group)
 		if err != nil {
 			return err
 		}
 		for _, name := range slices.Backward(names) {
-			number, _ := strconv.ParseUint(name, 10, 62)
-			if in, file := h.locate(number); in.path == dir.join(group) && file == name {
-				h.count.Store(number + 1)
+			if number, ok := h.numberOf(in, name); ok {
+				h.count.Store(max(h.Volumes(), number+1))
 				return nil
 			}
 		}
 	}
-	return err
+	return nil
+}
+
+// numberOf is the inverse of locate.
+func (h *shelf) numberOf(dir folder, name string) (number uint64, ok bool) {
+	number, _ = strconv.ParseUint(name, 10, 62)
+	in, file := h.locate(number)
+	return number, in.path == dir.path && file == name
+}
+
+// change stops the store if a write fails, unless its folder has been deleted. The next volume that is put makes that again.
+func (h *shelf) change(write func() error) error {
+	if err := h.health.Err(); err != nil {
+		return err
+	}
+	err := write()
+	if errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return h.health.fail(err)
 }
 
 // syncNames makes durable the name of any share that an earlier process put just before it died.
 func (h *shelf) syncNames() error {
+	if len(h.tomes.present) > 0 {
+		if err := h.dir.sync(); err != nil {
+			return err
+		}
+	}
 	for _, group := range h.groups {
 		if err := h.dir.at(h.dir.join(group)).sync(); err != nil {
 			return err
@@ -88,8 +122,11 @@ func (h *shelf) Share(v *shares.Volume) (share shares.Share, err error) {
 // load says that a volume is gone only if its file is absent, or has wrong bytes.
 func (h *shelf) load(number uint64, at int64, values ...canon.Value) error {
 	dir, name := h.locate(number)
-	err := h.store.stopIfUnknown(dir.loadAt(name, at, values...))
-	if isLost(err) {
+	err := dir.loadAt(name, at, values...)
+	if errors.Is(err, fs.ErrNotExist) && h.tomes.has(number/shares.Tome) {
+		err = h.loadBound(number, at, values...)
+	}
+	if isLost(h.health.stopIfUnknown(err)) {
 		return fmt.Errorf("volume %d: %w: %w", number, catchup.ErrGone, err)
 	}
 	return err
@@ -97,13 +134,19 @@ func (h *shelf) load(number uint64, at int64, values ...canon.Value) error {
 
 // SetAside implements shares.Shelf. Only the goroutine that puts volumes may call it.
 func (h *shelf) SetAside(v *shares.Volume) error {
-	if err := h.store.Err(); err != nil {
+	hash, tome := v.Hash(), v.Number/shares.Tome
+	aside := fmt.Sprintf("-%x.abandoned", hash[:8])
+	if err := h.Doubt(tome); err != nil {
 		return err
 	}
+	if h.tomes.has(tome) {
+		if err := h.unbind(tome, aside); err != nil {
+			return err
+		}
+	}
 	dir, name := h.locate(v.Number)
-	hash := v.Hash()
-	if err := cmp.Or(dir.fs.Rename(dir.join(name), dir.join(fmt.Sprintf("%s-%x.abandoned", name, hash[:8]))), dir.sync()); err != nil {
-		return h.store.fail(err)
+	if err := h.change(func() error { return cmp.Or(dir.fs.Rename(dir.join(name), dir.join(name+aside)), dir.sync()) }); err != nil {
+		return err
 	}
 	h.count.CompareAndSwap(v.Number+1, v.Number)
 	return nil
@@ -111,51 +154,36 @@ func (h *shelf) SetAside(v *shares.Volume) error {
 
 // PutVolume implements shares.Shelf. Only one goroutine may call it.
 func (h *shelf) PutVolume(v *shares.Volume, share shares.Share) error {
-	if err := h.store.Err(); err != nil {
-		return err
-	}
-	dir, name := h.locate(v.Number)
-	if dir.path != h.ready.path {
-		if err := h.dir.make(); err != nil {
-			return h.store.fail(err)
+	return h.change(func() error {
+		dir, name := h.locate(v.Number)
+		if dir.path != h.ready.path {
+			if err := h.dir.make(); err != nil {
+				return err
+			} else if err := h.dir.prepare(dir); err != nil {
+				return err
+			}
 		}
-		if err := h.dir.prepare(dir); err != nil {
-			return h.store.fail(err)
+		h.ready = folder{}
+		if err := h.doubt(v.Number / shares.Tome); err != nil {
+			return err
+		} else if err := dir.save(name, v, &share); err != nil {
+			return err
 		}
-	}
-	h.ready = folder{}
-	if err := dir.save(name, v, &share); errors.Is(err, fs.ErrNotExist) {
-		return err // the folder has been deleted, and the next call makes it again
-	} else if err != nil {
-		return h.store.fail(err)
-	}
-	dir.uncache(name)
-	h.ready = dir
-	h.count.Store(max(h.Volumes(), v.Number+1))
-	return nil
+		dir.uncache(name)
+		h.ready = dir
+		h.count.Store(max(h.Volumes(), v.Number+1))
+		return nil
+	})
 }
+
+// Shelf is a chain of volumes, with the memory of what has been read back.
+type Shelf interface {
+	shares.Shelf
+	shares.Bindery
+}
+
+// HistoryShelf returns the volumes of history.
+func (s *Store) HistoryShelf() Shelf { return &s.shelf }
 
 // ProfileShelf returns the volumes of profiles.
-func (s *Store) ProfileShelf() shares.Shelf { return &s.profileShelf }
-
-// Safe implements shares.Disk.
-func (s *Store) Safe() uint64 { return s.safe.value.Load() }
-
-// SetSafe implements shares.Disk. Only one goroutine may call it.
-func (s *Store) SetSafe(height uint64) error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	return s.fail(s.safe.set(height))
-}
-
-// Drop implements shares.Disk. It spares the blocks that any checkpoint needs, whatever it is told.
-func (s *Store) Drop(span catchup.Span) error {
-	s.keeping.Lock()
-	defer s.keeping.Unlock()
-	held := s.Checkpoints()
-	if err := s.Err(); err != nil || len(held) == 0 {
-		return err
-	}
-	return s.fail(s.deleteBetween(span.First, min(span.Last+1, held[0].First)))
-}
+func (s *Store) ProfileShelf() Shelf { return &s.profileShelf }

@@ -1,0 +1,122 @@
+package shares
+
+import (
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A year has millions of volumes, which are too many to keep in a file each, or to read back at every start. So a keeper that has read
+// back a stretch of them has it bound into one tome. A start then reads only each tome's ends, and the scrub goes on where it was.
+
+// Tome is how many volumes are bound together. Tome t has those from t*Tome on.
+const Tome = 1024
+
+// Bindery is a shelf's memory of what has been read back. Every change is durable when it returns. To put a volume or set it aside is to
+// doubt its tome.
+type Bindery interface {
+	// Bind takes each volume of a tome in order, from its first. With the last, that tome is checked for a place.
+	Bind(v *Volume, share Share, place int) error
+	Checked(tome uint64, place int) bool
+	// Doubt leaves a tome unchecked until it has been bound again.
+	Doubt(tome uint64) error
+	// Scrubbed returns the last tome given to SetScrubbed, or zero if that is lost.
+	Scrubbed() uint64
+	SetScrubbed(tome uint64) error
+}
+
+// binding is how far a keeper has come with a tome.
+type binding struct {
+	next, end uint64 // the volumes that are left
+	due       time.Time
+}
+
+// bind copies one share into a tome, or looks for the next tome to bind. Programs of protocol 5 could not read those.
+func (k *Keeper) bind(now time.Time) bool {
+	b := &k.binding
+	if k.Bindery == nil || k.view.Books.Roster.Protocol < ledger.Protocol6 || k.last == nil || k.untied || k.view.Replaying {
+		return false
+	} else if now.Before(b.due) {
+		k.workAt(b.due)
+		return false
+	}
+	if b.next == b.end {
+		if *b = k.unbound(); b.next == b.end {
+			b.due = now.Add(k.about(k.period))
+		}
+		return true
+	}
+	v, share := k.readBack(b.next)
+	if v == nil { // the scrub will come to it
+		*b = binding{due: now.Add(k.period)}
+		return true
+	} else if err := k.Bindery.Bind(v, share, k.place); err != nil {
+		k.note("binding_failed", "volume %d stays as it is, and will be tried again: %v", v.Number, err)
+		*b = binding{due: now.Add(k.period)}
+		return true
+	}
+	b.next++
+	spend(&b.due, now, len(share.Data)+fileWork, k.pace(now)/bindFraction)
+	return true
+}
+
+// readBack returns a volume with its true share, if the scrub has tied it to the chain.
+func (k *Keeper) readBack(number uint64) (*Volume, Share) {
+	if v, err := k.disk.Volume(number); err == nil && v.First() >= k.heldFrom {
+		if share, held := k.shareOf(v); held {
+			return v, share
+		}
+	}
+	return nil, Share{}
+}
+
+// unbound returns the newest tome that can be bound. Claims speak of recent volumes one by one, so a start must read those anyway.
+func (k *Keeper) unbound() binding {
+	for end := k.last.Number / Tome * Tome; end > 0; end -= Tome {
+		if k.Bindery.Checked(end/Tome-1, k.place) {
+			continue
+		}
+		if first, err := k.disk.Volume(end - Tome); err != nil || first.First() < k.heldFrom {
+			break
+		}
+		if above, err := k.disk.Volume(end); err == nil && time.Duration(k.view.Time-above.Time) > 2*freshBeats*k.period {
+			return binding{next: end - Tome, end: end}
+		}
+	}
+	return binding{}
+}
+
+// skim takes a pass through a checked tome by its first and last descriptors, unless it is that tome's turn to be read.
+// Until the keeper is complete, a pass reads one tome at most, and the first pass none.
+func (k *Keeper) skim(now time.Time) bool {
+	p := &k.pass
+	if k.Bindery == nil || p.left%Tome != 0 || p.fetching != nil {
+		return false
+	}
+	tome, scrubbed := p.left/Tome-1, k.Bindery.Scrubbed()
+	if (scrubbed == 0 || tome < scrubbed) && (k.heldFrom <= k.origin || p.mayRead) {
+		p.mayRead = false
+		_ = k.Bindery.SetScrubbed(tome) // a failure stops the store
+		return false
+	} else if !k.Bindery.Checked(tome, k.place) {
+		return false
+	}
+	last, err := k.disk.Volume(p.left - 1)
+	if err != nil || last.Hash() != p.want || k.compareEnd(last) == foreign {
+		return false
+	}
+	first, err := k.disk.Volume(p.left - Tome)
+	if err != nil {
+		return false
+	}
+	p.left, p.want, p.reached = first.Number, first.Previous, first.First()
+	spend(&p.next, now, 2*fileWork, k.pace(now))
+	return true
+}
+
+// doubtTome sees to it that no restart forgets a fault of a volume.
+func (k *Keeper) doubtTome(volume uint64) {
+	if k.Bindery != nil {
+		_ = k.Bindery.Doubt(volume / Tome) // a failure stops the store
+	}
+}
