@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,12 +14,17 @@ import (
 // An update is kept for so long by the log's clock, and all but the last that was added fit in so much memory.
 const blockAge, blockBytes = time.Minute, 128 << 20
 
+// pendingBytes is the memory for each entry that may be pending, where that comes to more. After a stall all of those are answered
+// at once, and their receipts must still be at hand when the caller comes for them. A plain transfer takes about half of it.
+const pendingBytes = 256
+
 // blocks is the processor's updates that the client has lately verified, each with its own votes. Their receipts need no validator.
 type blocks struct {
 	mu         sync.RWMutex
 	byPosition []*block
 	byAge      []*block
 	bytes      int
+	maxPending int
 	now        int64 // the latest header's time
 	roster     *ledger.Roster
 	moments    moments
@@ -62,7 +68,7 @@ func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster
 		}
 		cutter = bs.byPosition[i].Cutter
 	}
-	for len(bs.byAge) > 0 && (bs.bytes > blockBytes && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
+	for len(bs.byAge) > 0 && (bs.bytes > max(blockBytes, min(bs.maxPending, math.MaxInt/pendingBytes)*pendingBytes) && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
 		bs.drop(bs.byAge[0])
 	}
 	return cutter

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -45,5 +46,48 @@ func TestNoKeptBlockOutlastsTheFleetThatSealedIt(t *testing.T) {
 	fresh.Header.Time += int64(blockAge) / 2
 	if bs.add(fresh, nil, present); bs.find(retired.Header.Position) != nil || bs.add(retired, nil, present) == first {
 		t.Error("its receipts are still cut from memory")
+	}
+}
+
+func TestTheReceiptsOfAllThatMayBePendingAreKept(t *testing.T) {
+	s := testnet.New(testnet.Shape{}).Sealer()
+	u, count := busyUpdate(s)
+	bs := blocks{maxPending: writer.DefaultMaxPending}
+	for last := 1; last <= bs.maxPending; last += count {
+		next := *u
+		next.Header.Position = uint64(last)
+		bs.add(&next, nil, s.State.Roster())
+	}
+	if bs.byAge[0].last != 1 {
+		t.Errorf("the first %d receipts are gone", bs.byAge[0].last)
+	}
+}
+
+// busyUpdate has two bundles of processor 0's.
+func busyUpdate(s *testnet.Sealer) (u *proof.Update, count int) {
+	var entries []ledger.Entry
+	for key := range uint64(1000) {
+		entries = append(entries, testnet.Transfer(1+key, "0:1", "1:1", 1))
+	}
+	w := s.Writer(0)
+	return proof.NewProver(s.Seal(w.Bundle(entries[:500]...), w.Bundle(entries[500:]...))).Update(0, true), len(entries)
+}
+
+// Each copy is a group of its own in the shared form.
+func TestALongCallCopiesOnlyReceiptsThatAreFewForTheirBlock(t *testing.T) {
+	u, count := busyUpdate(testnet.New(testnet.Shape{}).Sealer())
+	cutter := proof.NewCutter(u, nil)
+	for _, c := range []struct{ pinned, step, groups int }{{0, 100, 2}, {pinnedBytes, 100, 10}, {pinnedBytes, 1, 2}} {
+		g := &gathering{receipts: make([]proof.Proved, count)}
+		g.pinned.Store(int64(c.pinned))
+		wanted := []wantedReceipt{{position: u.Header.Position + 1}}
+		for i := 0; i < count; i += c.step {
+			wanted = append(wanted, wantedReceipt{u.Header.Position - uint64(i), i})
+		}
+		rest := g.cut(wanted, func(uint64) *proof.Cutter { return cutter })
+		shared := proof.Share(g.receipts)
+		if groups := len(shared.Blocks[0].Groups); len(rest) != 1 || groups != c.groups || len(shared.Positions()) != count/c.step {
+			t.Errorf("%+v: %d groups have %d receipts, and %d are left", c, groups, len(shared.Positions()), len(rest))
+		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// blocksAtOnce bounds the blocks that one call fetches side by side.
 	blocksAtOnce = 4
-	// pinnedBytes bounds the blocks whose memory one call's receipts share. Further ones are copies, of a few KiB each.
-	pinnedBytes = 64 << 20
+	// pinnedBytes bounds the blocks that one call keeps alive for a few receipts each. Further such receipts are copies, of about copyBytes.
+	pinnedBytes, copyBytes = 64 << 20, 2 << 10
 )
 
 // ProvedResult is a result with its receipt, which is zero unless it is Committed.
@@ -95,29 +95,43 @@ func (c *Client) gather(ctx context.Context, wanted []wantedReceipt, count int) 
 }
 
 // cut takes what it can from the blocks that find gives, and returns the rest.
-func (g *gathering) cut(wanted []wantedReceipt, find func(position uint64) *proof.Cutter) []wantedReceipt {
-	var cutter *proof.Cutter
-	var pins bool
-	pinned := map[*proof.Cutter]bool{}
-	return slices.DeleteFunc(wanted, func(w wantedReceipt) bool {
-		receipt, found := cutter.Cut(w.position)
-		if !found {
-			next := find(w.position)
-			if receipt, found = next.Cut(w.position); !found {
-				return false
+func (g *gathering) cut(wanted []wantedReceipt, find func(position uint64) *proof.Cutter) (rest []wantedReceipt) {
+	runs := map[*proof.Cutter][][]wantedReceipt{}
+	for len(wanted) > 0 {
+		cutter, count := find(wanted[0].position), 0
+		for _, w := range wanted {
+			receipt, found := cutter.Cut(w.position)
+			if !found {
+				break
 			}
-			if _, seen := pinned[next]; !seen {
-				size := int64(next.Size())
-				pinned[next] = g.pinned.Add(size)-size < pinnedBytes
-			}
-			cutter, pins = next, pinned[next]
+			g.receipts[w.index], count = receipt, count+1
 		}
-		if !pins {
-			receipt = receipt.Detached()
+		if count == 0 {
+			rest, count = append(rest, wanted[0]), 1
+		} else {
+			runs[cutter] = append(runs[cutter], wanted[:count])
 		}
-		g.receipts[w.index] = receipt
-		return true
-	})
+		wanted = wanted[count:]
+	}
+	for cutter, taken := range runs {
+		g.release(cutter, taken)
+	}
+	return rest
+}
+
+// release copies the receipts that were cut from a block, if the call has pinned enough and the copies are smaller than the block.
+// A copy takes fifty times as long as a cut, so a caller whose whole backlog was copied would never catch up.
+func (g *gathering) release(cutter *proof.Cutter, runs [][]wantedReceipt) {
+	size, copies := cutter.Size(), 0
+	for _, run := range runs {
+		copies += len(run) * copyBytes
+	}
+	if copies >= size || g.pinned.Add(int64(size))-int64(size) < pinnedBytes {
+		return
+	}
+	for _, w := range slices.Concat(runs...) {
+		g.receipts[w.index] = g.receipts[w.index].Detached()
+	}
 }
 
 // fetch asks validators for ascending positions. After each block it hands half of the rest to another goroutine, if it may.

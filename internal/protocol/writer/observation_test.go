@@ -1,6 +1,8 @@
 package writer
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +91,35 @@ func TestAWriterSpeaksWhileItReadsALongLog(t *testing.T) {
 		}
 		if asks && len(told) != len(fleet) {
 			t.Errorf("%s: it answered %d of %d", name, len(told), len(fleet))
+		}
+	}
+}
+
+func TestAShortStallIsShownToAllOfALargeFleetOnlyIfOneHasRestarted(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		w := newWorld(t, testnet.Shape{Committees: 4, Size: 30})
+		u, shown := w.start(), map[ledger.ValidatorID]bool{}
+		u.commit(pay(1, 1))
+		shownWithin := func(d time.Duration) int {
+			w.run(d)
+			for _, e := range u.sent {
+				if m, is := e.Message.(*wire.Status); is && m.Head != nil {
+					shown[ledger.ValidatorID(e.To.ID)] = true
+				}
+			}
+			return len(shown)
+		}
+		w.stalled, u.sent = true, nil
+		if count := shownWithin(2 * time.Second); count != 32 {
+			t.Fatalf("after 2 s, %d validators have been shown the seal", count)
+		}
+		rest := 4 * time.Second
+		if restarted {
+			u.Receive(w.now, slices.Min(slices.Collect(maps.Keys(shown))), &wire.Inquiry{Height: 1})
+			u.wakeAt, rest = w.now, tick
+		}
+		if count := shownWithin(rest); count != 120 {
+			t.Errorf("%v later, %d validators have been shown the seal; restarted is %v", rest, count, restarted)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package follow is how a Writer learns the log from validators that it does not trust.
 //
-// Sources bring each sealed block from two validators and verify it. Head holds the last verified header. Nonces
+// Sources bring each sealed block from two validators and verify it; a rescue calls spares if they are late. Head holds the last verified header. Nonces
 // prove that it has passed a moment, and Present says how far behind it may be. Peers say who serves well, a Fetcher
 // puts questions to them, and a Seek finds where a Writer with a horizon may start. A Search and a Trace go back
 // through blocks whose seals prove nothing any more, and a Survey asks at the start whether there are such. A Review

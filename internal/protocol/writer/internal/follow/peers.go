@@ -38,6 +38,8 @@ func (p *Peers) Link(id ledger.ValidatorID, up bool) {
 // shun has others preferred to a validator for a while.
 func (p *Peers) shun(id ledger.ValidatorID) { p.shunned[id] = p.env.Now.Add(50 * p.env.Unit) }
 
+func (p *Peers) shuns(id ledger.ValidatorID) bool { return p.env.Now.Before(p.shunned[id]) }
+
 // Pick returns a random validator other than those given. It tries for one that has not failed lately.
 func (p *Peers) Pick(except ...ledger.ValidatorID) ledger.ValidatorID {
 	fleet := p.Roster().Fleet
@@ -45,7 +47,7 @@ func (p *Peers) Pick(except ...ledger.ValidatorID) ledger.ValidatorID {
 	for try := range 32 {
 		id = fleet[p.env.Random.IntN(len(fleet))]
 		// A link is heard to be up again only once it is used, so the down are not passed over for ever.
-		failed := p.env.Now.Before(p.shunned[id]) || p.down[id] && try == 0
+		failed := p.shuns(id) || p.down[id] && try == 0
 		if !slices.Contains(except, id) && (!failed || try >= 16) {
 			break
 		}
