@@ -5,13 +5,15 @@ package ledger
 // the quotas' OpenHolds, and the other half goes to whoever comes first. So quotas that together fit are never cut.
 const MaxHoldsInAll = 1 << 20
 
+func (b *Books) holdsInAll() int { return b.Roster.Genesis.Params.Scale() * MaxHoldsInAll }
+
 // holdRoom returns a processor's Quota.OpenHolds, cut to what the network has left for it. It is asked as a bundle begins: no entry
 // of that can add to another's holds.
 func (b *Books) holdRoom(p ProcessorID, quota uint32) uint32 {
 	if b.Roster.Protocol < Protocol6 {
 		return quota
 	}
-	inAll := int64(b.Roster.Genesis.Params.Scale()) * MaxHoldsInAll
+	inAll := int64(b.holdsInAll())
 	half, others := inAll/2, -int64(b.Of(p).OpenHolds)
 	for i := range b.Books {
 		others += int64(b.Books[i].OpenHolds)

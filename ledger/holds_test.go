@@ -59,7 +59,7 @@ func TestTheTableOfHoldsAgreesWithAMap(t *testing.T) {
 		}
 		lapsed := table.endDue(now, position)
 		maps.DeleteFunc(draft, func(_ uint64, h Hold) bool { return h.Until <= now })
-		table.compact(last)
+		table.compact(last, MaxHoldsInAll)
 		if random.IntN(3) > 0 {
 			sealed, last = draft, position+uint64(len(lapsed))
 		} else {

@@ -272,3 +272,14 @@ func TestABookHasRoomForNewAccounts(t *testing.T) {
 		t.Error("opening accounts moved all the others")
 	}
 }
+
+func TestNewAccountsTakeLittleMoreMemoryThanTheirBalances(t *testing.T) {
+	const founded = 2_500_000
+	b := bankOf(t, testnet.Shape{Accounts: founded})
+	openings := slices.Repeat([]ledger.Entry{{Kind: ledger.Open}}, ledger.MaxEntries)
+	for len(b.expect("the openings", b.w.Bundle(openings...), ledger.NotSkipped).Rejections) == 0 {
+		if balances := b.Balances[1]; cap(balances)-len(balances) > founded/50 {
+			t.Fatalf("%d accounts have room for %d", len(balances), cap(balances))
+		}
+	}
+}
