@@ -144,6 +144,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [The runtime's wake-ups](wake-ups.md): half a millisecond of timer slack, and one thread on a crowded machine.
 - [What the gateway adds to the wait](gateway-wait.md): about 10 ms at the median, and a target for the p99 that is not shown to be met.
 - [Why the busiest processor heard nothing](the-busiest-processor.md): receipts were copied one by one; a client that is behind checks one seal; late sources are judged by a block's age.
+- [A client that starts hears from all, and dials few](polling-the-fleet.md): one member of each committee collects signed pledges.
 - [The table of faults on one machine](faults-on-one-machine.md): a namespace for each machine, rests, and what an overload turns away.
 - [Against CometBFT](against-cometbft.md): the same machine and load for both, with every tuning that favours the other.
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: f94e435. Status: current.
 
+*In a large fleet, most validators now [answer through a poll](polling-the-fleet.md).*
+
 *What this entry leaves open is mended by [the trust period](trust-period.md), whose rules replace those for old seals here.*
 
 **How it showed.** Three of four founders were re-keyed, and their old keys went on with another log at the old addresses. A gateway with an empty folder said `committed` for a transfer

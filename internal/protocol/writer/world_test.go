@@ -293,6 +293,8 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		}
 	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage, *wire.GetHashes:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
+	case *wire.Poll:
+		w.relay(u, id, m)
 	case *wire.Forward:
 		for _, other := range w.users {
 			if other != u {

@@ -19,6 +19,7 @@ const (
 
 // Canvass asks validators that are not sources for their amendments. A thief of retired keys may answer for all of a
 // former fleet but one, so no number of answers is enough: a Survey waits for every validator, or for the time to run out.
+// In a large fleet, most answer through a poll.
 type Canvass struct {
 	env     *env.Env
 	peers   *Peers
@@ -29,7 +30,10 @@ type Canvass struct {
 
 	awaited []ledger.ValidatorID // since all were asked
 	askedAt time.Time
-	turn    int
+	// deferred have not been asked, since they may yet pledge. The poll is nil unless there are some.
+	deferred []ledger.ValidatorID
+	poll     *poll
+	turn     int
 }
 
 // NewCanvass returns a Canvass that has asked nobody.
@@ -51,8 +55,9 @@ func (c *Canvass) askAll() {
 	if c.env.Config.SourcesOnly {
 		return
 	}
+	c.deferred = slices.Clone(c.peers.Roster().Fleet)
+	c.beginPoll()
 	for _, id := range c.peers.Roster().Fleet {
-		c.ask(id)
 		if source := c.sources.find(id); source != nil && source.routes != nil {
 			continue
 		} else if source != nil {
@@ -62,10 +67,50 @@ func (c *Canvass) askAll() {
 			c.awaited = append(c.awaited, id)
 		}
 	}
+	c.askDeferred()
+}
+
+// beginPoll needs the roster that is dialled to be the newest, or a pledge would not be by the key that a connection proves.
+func (c *Canvass) beginPoll() {
+	c.poll = nil
+	for _, routes := range c.sources.claims() {
+		if roster := c.peers.Roster(); c.poll == nil && roster == c.peers.head.newest {
+			c.poll = newPoll(c.env, roster, routes)
+		}
+	}
+}
+
+// askDeferred asks those who will not pledge. They have all their time from now.
+func (c *Canvass) askDeferred() {
+	var expected map[ledger.ValidatorID]bool
+	if c.poll != nil && len(c.awaited) > 0 {
+		expected = c.poll.step()
+	}
+	c.askedAt = c.env.Now
+	c.deferred = slices.DeleteFunc(c.deferred, func(id ledger.ValidatorID) bool {
+		if !expected[id] {
+			c.ask(id)
+		}
+		return !expected[id]
+	})
+	if len(c.deferred) == 0 {
+		c.poll = nil
+	}
+}
+
+// OnPledge takes a validator's word that it has no news, as a relay has passed it on.
+func (c *Canvass) OnPledge(from ledger.ValidatorID, m *wire.Pledge) {
+	if i := slices.Index(c.deferred, m.Validator); i >= 0 && c.poll.proves(from, m) {
+		c.deferred = slices.Delete(c.deferred, i, i+1)
+		c.excuse(m.Validator)
+	}
 }
 
 // done reports whether all who were asked together have answered, or have had their time.
 func (c *Canvass) done() bool {
+	if len(c.deferred) > 0 {
+		c.askDeferred()
+	}
 	if len(c.awaited) == 0 || c.env.Await(c.askedAt.Add(canvassPatience*c.env.Unit)) {
 		return true
 	}
@@ -73,7 +118,7 @@ func (c *Canvass) done() bool {
 	for _, id := range c.awaited {   // a source that is dropped before it has answered must be asked again
 		if c.sources.find(id) != nil {
 			delete(c.asked, id)
-		} else if !c.asked[id] {
+		} else if !c.asked[id] && !slices.Contains(c.deferred, id) {
 			c.ask(id)
 		}
 	}
