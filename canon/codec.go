@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed marks bytes that are not the canonical encoding of any value.
@@ -94,6 +95,19 @@ func (c *Codec) Fixed(b []byte) {
 	} else {
 		c.buf = append(c.buf, b...)
 	}
+}
+
+// Raw returns the next n bytes, for a value that is coded by hand. If the pass is Reading they are the input, or zeros after an error.
+// Otherwise the caller must fill them at once.
+func (c *Codec) Raw(n int) []byte {
+	if !c.reading {
+		c.buf = slices.Grow(c.buf, n)[:len(c.buf)+n]
+		return c.buf[len(c.buf)-n:]
+	}
+	if taken := c.take(n); len(taken) == n {
+		return taken
+	}
+	return make([]byte, n)
 }
 
 func (c *Codec) uint(width int, x uint64) uint64 {

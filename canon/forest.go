@@ -1,6 +1,9 @@
 package canon
 
-import "slices"
+import (
+	"crypto/sha256"
+	"slices"
+)
 
 // Forest gives the roots of many wide trees whose leaves come in any order of trees. It hashes a node as soon as that is full, while
 // its leaves are in the cache, and side by side with other trees' nodes. So little is left to do when the roots are wanted.
@@ -12,8 +15,8 @@ type Forest struct {
 
 type sapling struct {
 	count uint32
-	nodes []Hash       // the level above the leaves
-	last  [Fanout]Hash // the leaves that are in no node yet
+	nodes []Hash                     // the level above the leaves
+	last  [Fanout * sha256.Size]byte // the leaves that are in no node yet
 }
 
 // ForestMark is a state to which a Forest can go back.
@@ -31,15 +34,17 @@ func (f *Forest) Reset(trees int) {
 // Add gives a tree its next leaf.
 func (f *Forest) Add(tree int, leaf *Hash) {
 	t := &f.trees[tree]
-	t.last[t.count%Fanout] = *leaf
+	hash := *leaf
+	*(*Hash)(t.last[t.count%Fanout*sha256.Size:]) = hash
 	if t.count++; t.count%Fanout == 0 {
-		f.addNode(tree, t.last[:])
+		copy(f.nextNode(tree, Fanout), t.last[:])
 	}
 }
 
-func (f *Forest) addNode(tree int, children []Hash) {
-	f.many.addNode(branchTag, children)
+// nextNode returns the room for the children of a tree's next node.
+func (f *Forest) nextNode(tree, children int) []byte {
 	f.owners = append(f.owners, tree)
+	return f.many.nextTagged(branchTag, children*sha256.Size)
 }
 
 func (f *Forest) settle() {
@@ -66,9 +71,9 @@ func (f *Forest) Rewind(to ForestMark) {
 func (f *Forest) Roots() []Hash {
 	for i := range f.trees {
 		if t := &f.trees[i]; t.count == 1 {
-			t.nodes = append(t.nodes, t.last[0])
+			t.nodes = append(t.nodes, Hash(t.last[:]))
 		} else if t.count%Fanout > 0 {
-			f.addNode(i, t.last[:t.count%Fanout])
+			copy(f.nextNode(i, int(t.count%Fanout)), t.last[:])
 		}
 	}
 	for more := true; more; more = len(f.owners) > 0 {
@@ -76,7 +81,7 @@ func (f *Forest) Roots() []Hash {
 		for i := range f.trees {
 			if t := &f.trees[i]; len(t.nodes) > 1 {
 				for children := range slices.Chunk(t.nodes, Fanout) {
-					f.addNode(i, children)
+					putHashes(f.nextNode(i, len(children)), children)
 				}
 				t.nodes = t.nodes[:0]
 			}

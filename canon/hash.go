@@ -32,8 +32,10 @@ func Stream(tag string) hash.Hash {
 	return h
 }
 
+const prefix = "tidewater/1/"
+
 func appendPrefix(buf []byte, tag string) []byte {
-	return append(append(append(buf, "tidewater/1/"...), tag...), 0)
+	return append(append(append(buf, prefix...), tag...), 0)
 }
 
 // SumOf hashes the canonical bytes of v under a tag.

@@ -70,5 +70,7 @@ func (p *WidePath) Code(c *Codec) {
 const branchTag = "branch"
 
 func branch(children []Hash) Hash {
-	return sha256.Sum256(appendNode(make([]byte, 0, 32+32*Fanout), branchTag, children))
+	var text [sha256.Size * Fanout]byte
+	putHashes(text[:], children)
+	return Sum(branchTag, text[:sha256.Size*len(children)])
 }

@@ -42,7 +42,7 @@ func (s *State) close(a Account) Outcome {
 	return Closed
 }
 
-// signsOf is for warm, once it has met a negative amount. It leaves out those that may be marks of closed accounts.
+// signsOf is for balances of which one is negative. It leaves out those that may be marks of closed accounts.
 func (s *State) signsOf(amounts []*int64) (signs int64) {
 	var closed uint32
 	for i := range s.draft.Books {

@@ -44,15 +44,15 @@ func (b *Book) codeHoldsAndControls(c *canon.Codec) {
 }
 
 // payUnderControl is pay for a processor that has limits or frozen accounts. Only what succeeds uses up a permit, or any of a limit.
-func (s *State) payUnderControl(e *Logged, from, to *int64, book *Book) Outcome {
+func (s *State) payUnderControl(e *row, from, to *int64, book *Book) Outcome {
 	frozen := len(book.Frozen)+len(book.Embargoed) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index)
-	if frozen && !book.permits(&e.Entry) {
+	if frozen && !book.permits(e) {
 		return AccountFrozen
 	}
 	if e.Kind == Transfer && s.limits.LargestPayment != 0 && e.Amount > s.limits.LargestPayment {
 		return OverPaymentLimit
 	}
-	daily := s.limits.daily(&e.Entry)
+	daily := s.limits.daily(e)
 	if daily != 0 && e.Amount > daily-book.usedOn(s.clock.day(), e.Kind) {
 		return OverDailyLimit
 	}

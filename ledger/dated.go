@@ -21,13 +21,15 @@ func DatedKey(made time.Time, random [16]byte) Key {
 
 // Date returns the time in a version 7 UUID, in Unix nanoseconds. Any other key has none.
 func (k Key) Date() (date int64, dated bool) {
-	if (k[6]>>4^7)|(k[8]>>6^2) != 0 {
+	if !k.dated() {
 		return 0, false
 	}
 	const millisecond = int64(time.Millisecond)
 	milliseconds := int64(binary.BigEndian.Uint64(k[:]) >> 16)
 	return min(milliseconds, math.MaxInt64/millisecond) * millisecond, true
 }
+
+func (k *Key) dated() bool { return (k[6]>>4^7)|(k[8]>>6^2) == 0 }
 
 // KeyLead is how far ahead of its block a key must be dated to be noted in its processor's Tip.
 const KeyLead = 10 * time.Second

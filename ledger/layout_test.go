@@ -6,12 +6,21 @@ import (
 )
 
 func compareReaders(t *testing.T, data []byte) {
-	from, to, amount, next := readMove(data)
-	if f, o, a, n := scanMove(data); f != from || o != to || a != amount || n != next {
-		t.Fatalf("%x is read as %v %v %v up to %d, and scanned as %v %v %v up to %d", data, from, to, amount, next, f, o, a, n)
+	if len(data) > 0 {
+		data = append([]byte{byte(Transfer)}, data[1:]...)
+	}
+	var read [1]row
+	var scanned row
+	count, next := readRows(read[:], 7, data, 0, allFields)
+	if n := scanned.scan(7, data); (n <= len(data)) != (count == 1) ||
+		count == 1 && (n != next || scanned.From != read[0].From || scanned.To != read[0].To || scanned.Amount != read[0].Amount) {
+		t.Fatalf("%x is read as %+v up to %d, and scanned as %+v up to %d", data, read, next, scanned, n)
+	}
+	if length := EntryLength(data); length != next {
+		t.Fatalf("%x is measured as %d bytes, and read as %d", data, length, next)
 	}
 	value, next := moment(data, entryStart)
-	if v, n := varint(data, entryStart); v != value || n != next {
+	if v, n := positive(data, entryStart); v != value || n != next {
 		t.Fatalf("%x has the time %d up to %d, and the number %d up to %d", data, value, next, v, n)
 	}
 }
@@ -20,12 +29,12 @@ func TestEveryLayoutReadsWhatAScanDoes(t *testing.T) {
 	random, quick := rand.New(rand.NewPCG(1, 1)), 0
 	for bits := range 1 << layoutBytes {
 		for try := range 200 {
-			data := make([]byte, entryStart, entryStart+16)
-			for i := range 16 {
+			data := make([]byte, entryStart, layoutReach)
+			for i := range layoutReach - entryStart {
 				low := []byte{0, 1, 0x7f, byte(random.IntN(0x80))}[min(random.IntN(4+try/8), 3)]
 				data = append(data, byte((bits|try<<layoutBytes)>>i<<7)|low)
 			}
-			if compareReaders(t, data); layoutOf(data) != nil {
+			if compareReaders(t, data); readLayouts(make([]row, 1), 0, data, 0, formOnly) > 0 {
 				quick++
 			}
 			compareReaders(t, data[:random.IntN(len(data))])

@@ -60,7 +60,7 @@ func (r *Roster) amendLimits(a *Amendment) error {
 }
 
 // daily returns the daily limit against which an entry counts, or zero. Nothing is counted while there is no limit.
-func (l *Limits) daily(e *Entry) int64 {
+func (l *Limits) daily(e *row) int64 {
 	switch {
 	case e.Kind == Issue:
 		return l.DailyIssue

@@ -6,9 +6,6 @@ func (e *Entry) IsNotice() bool {
 	return e.Amount == 0 && e.Kind == Transfer && e.Memo != "" && e.HoldUntil == 0 && e.Returns == 0
 }
 
-// takesAsNotice reads the entry again, since execution leaves out the memo.
-func (s *State) takesAsNotice(l *Logged) bool {
-	var whole Entry
-	whole.Read(l.Processor, l.Bytes)
-	return whole.IsNotice() && s.draft.Roster.Protocol >= Protocol4
+func (s *State) takesAsNotice(e *row) bool {
+	return s.whole(e).IsNotice() && s.draft.Roster.Protocol >= Protocol4
 }

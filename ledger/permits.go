@@ -27,7 +27,7 @@ func (p *Permission) Code(c *canon.Codec) {
 }
 
 // permit executes a Permit.
-func (s *State) permit(p ProcessorID, e *Entry) Outcome {
+func (s *State) permit(p ProcessorID, e *row) Outcome {
 	switch {
 	case s.draft.Roster.Protocol < Protocol6 || e.Amount == 0:
 		return Invalid
@@ -57,7 +57,7 @@ func (s *State) permit(p ProcessorID, e *Entry) Outcome {
 }
 
 // permits reports whether each who has frozen a transfer's payer has let it out.
-func (b *Book) permits(e *Entry) bool {
+func (b *Book) permits(e *row) bool {
 	by := func(p ProcessorID) bool {
 		return slices.Contains(b.Permits, Permission{p, e.From.Index, e.To, e.Amount})
 	}
@@ -73,19 +73,4 @@ func (k *Controls) withdraw(index uint32, by ...ProcessorID) {
 	if k.Permits = slices.DeleteFunc(slices.Clone(k.Permits), named); len(k.Permits) == 0 {
 		k.Permits = nil // as it is decoded
 	}
-}
-
-// readPermit is readMove for a Permit, whose account may be another processor's.
-func (e *Entry) readPermit(data []byte) (next int) {
-	var fields [5]uint64
-	next = entryStart
-	for i := range fields {
-		fields[i], next = varint(data, next)
-	}
-	if (fields[0]|fields[2])>>16|(fields[1]|fields[3])>>32 != 0 {
-		return len(data) + 1
-	}
-	e.From, e.To = Account{ProcessorID(fields[0]), uint32(fields[1])}, Account{ProcessorID(fields[2]), uint32(fields[3])}
-	e.Amount = int64(fields[4])
-	return next
 }

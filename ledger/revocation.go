@@ -75,14 +75,12 @@ func (d RevocationDigest) With(users ...User) RevocationDigest {
 
 // noteRevocation lists the user whom an attest revokes, from protocol 6 on and while there is room. The tip then tells of it, so a
 // client that skips this block still finds out.
-func (s *State) noteRevocation(p ProcessorID, attest []byte) {
+func (s *State) noteRevocation(p ProcessorID, attest *row) {
 	book, owned := s.draft.Of(p), &s.owned[p.Book()].revoked
 	if s.draft.Roster.Protocol < Protocol6 || len(book.Revoked) == MaxRevocations {
 		return
 	}
-	var e Entry
-	e.Read(p, attest)
-	if user, revokes := e.Revokes(); revokes {
+	if user, revokes := s.whole(attest).Revokes(); revokes {
 		if !*owned {
 			book.Revoked, *owned = slices.Clone(book.Revoked), true
 		}

@@ -11,6 +11,7 @@ import (
 type sums struct {
 	slots []sum // a power of two of them, at most a third in use
 	used  int
+	last  int // the slot of the last add, which the next often shares
 	shift uint8
 	seed  uint64
 }
@@ -27,6 +28,15 @@ func newSums() sums {
 		slots: make([]sum, leastSums), shift: uint8(bits.LeadingZeros64(leastSums - 1)),
 		seed: maphash.Bytes(maphash.MakeSeed(), nil),
 	}
+}
+
+// empty forgets all sums. It keeps the slots if it has just needed most of them.
+func (t *sums) empty() {
+	if 12*t.used < len(t.slots) {
+		*t = newSums()
+	}
+	clear(t.slots)
+	t.used = 0
 }
 
 // home returns the first slot in which a key may be.
@@ -48,7 +58,11 @@ func (t *sums) get(key uint64) int64 { return t.slots[t.find(key)].value }
 
 // add changes a key's sum by something other than zero.
 func (t *sums) add(key uint64, change int64) {
-	i := t.find(key)
+	i := t.last & (len(t.slots) - 1)
+	if t.slots[i].key != key || t.slots[i].value == 0 {
+		i = t.find(key)
+		t.last = i
+	}
 	slot := &t.slots[i]
 	was := slot.value
 	slot.key, slot.value = key, was+change
