@@ -292,3 +292,33 @@ func TestLoweredQuotasDoNotLetMoreBeFrozenThanAManifestLists(t *testing.T) {
 		t.Errorf("%d accounts are frozen, and not %d", frozen, most)
 	}
 }
+
+// The benchmarks' load doubles for a tenth of the time. Its busiest processor pays 42% of all payments, and is paid a tenth.
+func TestTheDefaultsAdmitTheTargetRatesInABurst(t *testing.T) {
+	const burst, busiest, paid, each, secondsOpen = 2 / 1.1, 0.42, 0.1, 300, 2
+	w, until := testnet.New(testnet.Shape{}).Writer(0, 1), testnet.Start.UnixNano()
+	perEntry := func(e ledger.Entry, inABundle int) (work, size float64) {
+		bundle := w.Bundle(slices.Repeat([]ledger.Entry{e}, inABundle)...)
+		return float64(bundle.Work()) / float64(inABundle), float64(bundle.Size()) / float64(inABundle)
+	}
+	withTerms := hold("0:2400000", "59:2400000", 100, until)
+	withTerms.Deadline, withTerms.Reference = until, strings.Repeat("x", 32)
+	transferWork, transferSize := perEntry(testnet.Transfer(1, "0:2400000", "59:2400000", 100), 3*each)
+	holdWork, holdSize := perEntry(withTerms, each)
+	acceptWork, acceptSize := perEntry(accept(1<<40), each)
+
+	params := ledger.DefaultParams(32, 30, ledger.DefaultRound, time.Minute)
+	quota, batches := ledger.DefaultQuota(params), float64(params.Wave)/params.Round.Seconds()
+	for name, load := range map[string]struct{ needed, allowed float64 }{
+		"the busiest's work for transfers": {600_000 * busiest * transferWork, batches * float64(quota.BatchWork)},
+		"the busiest's work for holds":     {120_000 * (busiest*holdWork + paid*acceptWork), batches * float64(quota.BatchWork)},
+		"the bytes of transfers":           {600_000 * transferSize, batches * float64(params.BatchBytes)},
+		"the bytes of holds":               {120_000 * (holdSize + acceptSize), batches * float64(params.BatchBytes)},
+		"the busiest's open holds":         {120_000 * busiest * (1 + paid) * secondsOpen, float64(quota.OpenHolds)},
+		"all open holds":                   {120_000 * secondsOpen, ledger.MaxHoldsInAll / 2},
+	} {
+		if t.Logf("%s: %.0f%%", name, 100*burst*load.needed/load.allowed); burst*load.needed > load.allowed {
+			t.Errorf("%s come to %.0f in a burst, and the defaults allow %.0f", name, burst*load.needed, load.allowed)
+		}
+	}
+}

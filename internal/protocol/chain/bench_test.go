@@ -74,12 +74,12 @@ func steps(state *chain.State, data []byte) []func() error {
 }
 
 // BenchmarkPayment gives what one payment costs a voting validator, as a plain transfer or as a hold with its
-// acceptance. It decodes the batches, checks their signatures, executes them ahead of the header, commits, and encodes
+// acceptance. An instant one also has a linked claim and a memo. It decodes the batches, checks their signatures, executes them ahead of the header, commits, and encodes
 // the results for its disk. If the guess is wrong, it also takes all of that work back and executes it again.
 // A validator that some processor follows must also cut the block's credits, which is counted apart. So is, again, what is left to do once the draft has come.
 // Blocks have a tenth of a second of 200,000 payments a second, and about 80,000 holds are open.
 func BenchmarkPayment(b *testing.B) {
-	for _, form := range []string{"transfer", "hold", "hold-with-terms"} {
+	for _, form := range []string{"transfer", "hold", "hold-with-terms", "instant"} {
 		s := testnet.New(fullSize).Sealer()
 		payers := &payers{sealer: s, traffic: s.Traffic(1), random: rand.New(rand.NewPCG(1, 1)), form: form}
 		state := chain.New(s.Network.Roster, s.Network.Scheme)
@@ -175,6 +175,9 @@ func (p *payers) seal() *proof.Block {
 		for half := range 2 {
 			var entries []ledger.Entry
 			for range blockPayments / 120 {
+				if p.form == "instant" {
+					entries = append(entries, ledger.Entry{Kind: ledger.Claim, Key: p.traffic.Key(), Linked: true})
+				}
 				entries = append(entries, p.payment(payer, now))
 			}
 			own := offers[payer]
@@ -189,7 +192,7 @@ func (p *payers) seal() *proof.Block {
 	block.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 		if l.Outcome == ledger.Held {
 			offers[l.To.Processor] = append(offers[l.To.Processor], l.Position)
-		} else if l.Outcome != ledger.Posted && l.Outcome != ledger.SameAccount && l.Outcome != ledger.InsufficientFunds {
+		} else if l.Outcome != ledger.Posted && l.Outcome != ledger.SameAccount && l.Outcome != ledger.InsufficientFunds && l.Outcome != ledger.LinkedFailed {
 			panic(l.Outcome)
 		}
 	})
@@ -204,7 +207,10 @@ func (p *payers) payment(payer ledger.ProcessorID, now int64) ledger.Entry {
 	if p.form != "transfer" {
 		e.HoldUntil = now + int64(20*time.Second)
 	}
-	if p.form == "hold-with-terms" {
+	if p.form == "instant" {
+		e.Memo = ledger.Memo(make([]byte, 350))
+	}
+	if p.form == "hold-with-terms" || p.form == "instant" {
 		e.Deadline, e.Reference = now+int64(10*time.Second), hex.EncodeToString(e.Key[:])
 	}
 	return e
