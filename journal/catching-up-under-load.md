@@ -1,6 +1,6 @@
 # One pace for catching up, set by what the machine can spare
 
-Date: 2027-01-05. Commit: 58b8106. Status: current.
+Date: 2027-01-05. Commit: 58b8106. Status: superseded by [one-budget](one-budget.md).
 
 **The problem.** A quarter of the fleet must be able to fetch 40 GB while the log keeps its rate. That had never been run: 40 GB had been fetched only
 beside an idle log, and the fleet's wipes had only replayed blocks. On real machines, beside 200,000 transfers a second, profiles came at 20 MB/s, where a plain copy

@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: fdac6d4. Status: current.
 
+*The pace is no longer halved: see [one budget](one-budget.md). The scrub no longer waits after a long start.*
+
 **Problem.** With four validators on each two-core machine, a thaw cost more than the freeze. The thawed hashed and passed on old batches, answered
 hellos that nobody waited for, and replayed at three times the log's rate. A start also left 400,000 connections, which were probed and closed together.
 

@@ -18,8 +18,6 @@ const (
 	// socketBytes is what two kernels hold for a process that does not read. Beyond that, messages wait in their
 	// sender's queue, which drops them at staleAge.
 	socketBytes, staleAge = 1 << 20, 5 * time.Second
-	// sharedBusier is how much busier a node takes a machine to be if it shares it.
-	sharedBusier = 1.5
 )
 
 func (p *packet) priceOfReading() time.Duration {
@@ -82,17 +80,15 @@ func (f *Fleet) restoreWhenReady(ids []ledger.ValidatorID, lives map[ledger.Vali
 	}
 }
 
-// measureBusy returns a function for catchup.Config.Busy.
-func (c *computer) measureBusy() func() float64 {
-	at, worked := c.now, c.worked
-	return func() float64 {
-		if c.now == at {
-			return 1
+// measureSpare returns a function for catchup.Config.Spare: half of the cores that have lately been idle, within bounds.
+func (c *computer) measureSpare() func(time.Time) float64 {
+	const least, most, reviewEvery = 1.0 / 8, 3.0 / 4, 250 * ms
+	at, worked, spare := c.now, c.worked, least
+	return func(time.Time) float64 {
+		if c.now-at >= reviewEvery {
+			idle := float64(c.hardware.Cores) - float64(c.worked-worked)/float64(c.now-at)
+			at, worked, spare = c.now, c.worked, min(max(idle/2, least), most)
 		}
-		share := float64(c.worked-worked) / float64(c.now-at) / float64(c.hardware.Cores)
-		if at, worked = c.now, c.worked; len(c.guests) > 1 {
-			share *= sharedBusier
-		}
-		return share
+		return spare
 	}
 }

@@ -14,7 +14,7 @@ import (
 const DefaultMaxPace = 512 << 20
 
 // Config is a validator's, and what it does about the past. The zero value of each added field is a
-// good default. The replica supplies the validator's Pace.
+// good default. The replica supplies the validator's Pace and Restorations.
 type Config struct {
 	validator.Config
 	Retention Retention
@@ -22,12 +22,10 @@ type Config struct {
 	Coded func() Coded
 	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
 	MaxPace int
-	// Busy, if not nil, returns the share of the machine's processors that has been in use since it was last called.
-	// It counts for more, even over 1, where other processes may be voting.
-	// With it, profiles came at 95 to 208 MB/s beside a busy log, against 20 at the pace before it. It is off unless given, since
-	// the protocol cannot see its machine. Give it wherever there is one to measure, as a node on Linux does. See
-	// journal/catching-up-under-load.md.
-	Busy func() float64
+	// Spare, if not nil, returns how many threads' time live work leaves for fetching, which is more than none.
+	// Fetching then takes an idle machine, and yields on a crowded one. It is off unless given, since the protocol cannot see its
+	// machine. Give it wherever there is one to measure, as a node does. See journal/one-budget.md.
+	Spare func(now time.Time) float64
 	// Collect, if not nil, is called once a state has been dropped and before the next is allocated. A
 	// process passes runtime.GC, so that the next takes the same memory: fresh pages are slow to touch.
 	// Restoring 150 million accounts peaked at 1,371 MiB, and at 1,944 while the old state was still held; the call's own gain was
@@ -102,6 +100,8 @@ type Status struct {
 	MissingBlocks uint64 `json:"missing_blocks"` // of those that it means to keep
 	MissingPages  int    `json:"missing_profile_pages"`
 	Coded         Coded  `json:"coded,omitzero"`
+	// Lateness says how late blocks enter its log: 0 in good time, and 1 too late to vote on.
+	Lateness float64 `json:"-"`
 	// Complete means that it has looked, and holds every block, share and profile that it means to, and a way to its state.
 	Complete bool `json:"complete"`
 }

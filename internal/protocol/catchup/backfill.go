@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -30,11 +31,11 @@ const (
 // found them damaged. It sweeps over all that should be held, again and again, so it needs no memory of
 // why something is missing, and a restart loses nothing.
 type backfill struct {
-	from          uint64     // the height at which the validator started
-	blocks, pages *fetcher   // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
-	roster        canon.Hash // whose fleet is asked for blocks
-	holes         []Span     // of this sweep, that have not been begun
-	descent       *descent   // into the hole in hand, or nil
+	from          uint64         // the height at which the validator started
+	blocks, pages *fetch.Fetcher // nil until needed. Blocks cost computing and pages writing, so neither waits for the other
+	roster        canon.Hash     // whose fleet is asked for blocks
+	holes         []Span         // of this sweep, that have not been begun
+	descent       *descent       // into the hole in hand, or nil
 	hashes        hashFill
 	sightings     sightings
 	missingBlocks uint64
@@ -42,7 +43,6 @@ type backfill struct {
 	stateless     bool                 // the disk has neither the whole log nor a sound checkpoint
 	lackedPages   map[wire.PageID]bool // at the last sweep
 	pagesCoded    bool                 // then
-	yielding      yielding
 
 	swept      bool
 	nextSweep  time.Time
@@ -60,27 +60,25 @@ func (b *backfill) step(r *Replica, now time.Time) {
 	}
 	r.wake(b.nextSweep)
 	b.hashes.plan(r, now)
-	if b.descend(r, now); idle(b.blocks) && idle(b.pages) && idle(b.hashes.fetcher) && b.sightings.idle() {
+	if b.descend(r, now); b.blocks.Idle() && b.pages.Idle() && b.hashes.fetcher.Idle() && b.sightings.idle() {
 		return
 	}
-	pace := r.pacer.pace(now)
-	if status := r.core.Status(); status.KnownHeight > status.Height+maxLag || b.yielding.rests(r, now) {
+	pace := r.writable(now, r.pace(now))
+	if status := r.core.Status(); status.KnownHeight > status.Height+maxLag || r.yielding.rests(r, now) {
 		pace = 0
 	}
-	if !idle(b.pages) {
-		b.pages.step(now, pace)
-		pace = min(pace, r.pacer.allowance(now)) // whatever the machine can spare goes to the profiles first
+	if !b.pages.Idle() {
+		b.pages.Step(now, pace)
+		pace /= 4 // the profiles come first
 	}
-	if !idle(b.blocks) {
-		b.blocks.step(now, min(pace, r.pacer.limit/blockFraction))
+	if !b.blocks.Idle() {
+		b.blocks.Step(now, min(pace, r.config.MaxPace/blockFraction))
 	}
-	if !idle(b.hashes.fetcher) {
-		b.hashes.fetcher.step(now, min(pace, r.pacer.limit/blockFraction))
+	if !b.hashes.fetcher.Idle() {
+		b.hashes.fetcher.Step(now, min(pace, r.config.MaxPace/blockFraction))
 	}
 	b.sightings.step(r, now, pace)
 }
-
-func idle(f *fetcher) bool { return f == nil || f.open == 0 }
 
 // Within returns the parts of some spans that lie in another.
 func Within(bounds Span, spans []Span) (inside []Span) {
@@ -108,10 +106,9 @@ func (b *backfill) sweepBlocks(r *Replica) {
 	}
 	if b.holes = holes; len(holes) == 0 {
 		b.blocks, b.sightings = nil, sightings{}
-	} else if b.blocks == nil || b.roster != r.books.Roster.Hash {
-		b.blocks, b.roster = newFetcher(r, blockWindow, backfillTries), r.books.Roster.Hash
+	} else if b.blocks == nil || b.roster != r.books.Roster.Hash { // it scouts, since with retention only the archives have old blocks
+		b.blocks, b.roster = r.newFetcher(fetch.Config{Window: blockWindow, Tries: backfillTries, Scouts: true}), r.books.Roster.Hash
 		b.sightings.fetcher = nil // it has the former fleet
-		b.blocks.scouts = true    // with retention, only the archives have old blocks
 		r.note("backfill", "%d blocks", b.missingBlocks)
 	}
 }
@@ -137,13 +134,13 @@ func (b *backfill) sweepPages(r *Replica) {
 	if b.pagesCoded != r.pagesCoded() {
 		b.pagesCoded, b.pages, b.untilPages = !b.pagesCoded, nil, 0
 	}
-	if !idle(b.pages) {
+	if !b.pages.Idle() {
 		return
 	} else if b.untilPages > 0 {
 		b.untilPages--
 		return
 	}
-	var tasks, salvages []*task
+	var tasks, salvages []*fetch.Task
 	lacked, spare := b.lackedPages, r.sparePages()
 	b.untilPages, b.lackedPages = pageSweeps, map[wire.PageID]bool{}
 	for i := range r.books.Books {
@@ -166,34 +163,33 @@ func (b *backfill) sweepPages(r *Replica) {
 	}
 	b.missingPages = len(tasks)
 	for _, chunk := range r.disk.DamagedChunks() {
-		tasks = append(tasks, b.chunkTask(r, chunk))
+		tasks = append(tasks, mendTask(r, chunk))
 	}
 	if len(tasks) == 0 {
 		b.pages = nil
 		return
 	} else if b.pages == nil {
-		b.pages = newFetcher(r, pageWindow, backfillTries)
+		b.pages = r.newFetcher(fetch.Config{Window: pageWindow, Tries: backfillTries})
 	}
 	r.note("backfill", "%d pages of profiles, and %d chunks of checkpoints", b.missingPages, len(tasks)-b.missingPages)
 	r.random.Shuffle(len(salvages), func(i, j int) { salvages[i], salvages[j] = salvages[j], salvages[i] })
 	for _, t := range append(tasks, salvages[:min(len(salvages), maxSalvages)]...) {
-		b.pages.add(t)
+		b.pages.Add(t)
 	}
 }
 
 // pageTask asks for a page as it is now. Profiles never change, so any later page begins with it.
-func (b *backfill) pageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *task {
-	return &task{
-		request: func(number uint64) wire.Message { return &wire.GetPage{Request: number, ID: id, Count: uint16(count)} },
-		accept: func(m wire.Message) (bool, error) {
+func (b *backfill) pageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *fetch.Task {
+	return &fetch.Task{
+		Request: func(number uint64) wire.Message { return &wire.GetPage{Request: number, ID: id, Count: uint16(count)} },
+		Accept: func(_ ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			page, ok := m.(*wire.Page)
 			if !ok || page.ID != id || len(page.Profiles) != int(count) || page.Hash() != hash {
-				return false, errors.New("not the sealed profiles")
+				return v, errors.New("not the sealed profiles")
 			}
 			r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
-			b.pages.cost += int(count) * ledger.MaxProfile
 			b.missingPages--
-			return true, nil
+			return fetch.Verdict{Bytes: int(count) * ledger.MaxProfile, Done: true}, nil
 		},
 	}
 }

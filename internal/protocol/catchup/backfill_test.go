@@ -52,7 +52,7 @@ func TestAWipedArchiveGetsItsHistoryBackDespiteCrawlers(t *testing.T) {
 	}
 }
 
-// The guide to a lost disk gives 18 MiB a second beside a log of 200,000 transfers a second.
+// The guide to a lost disk gives 16 MiB a second on a machine that has nothing to spare.
 func TestOldBlocksComeAtTheGuidesRate(t *testing.T) {
 	sealer := testnet.New(testnet.Shape{Processors: 4, EpochRounds: 40, Edit: everyEpoch}).Sealer()
 	traffic := sealer.Traffic(1)
@@ -62,22 +62,10 @@ func TestOldBlocksComeAtTheGuidesRate(t *testing.T) {
 	for sealer.State.Head().Header.Checkpoint.Height < 80 {
 		sealer.Seal()
 	}
-	w := pastOf(t, sealer).world(t, 0, catchup.Config{})
+	w := pastOf(t, sealer).world(t, 0, catchup.Config{Spare: crowded})
 	w.restore(w.top(), time.Minute)
-
-	const logRate = 5_500_000
-	batch := &wire.Proposal{Batch: &ledger.Batch{Bundles: traffic.Transfers(1, 100)}}
-	heard := w.now
-	listen := func() {
-		for gap := time.Duration(batch.Size()) * time.Second / logRate; heard.Add(gap).Before(w.now); {
-			heard = heard.Add(gap)
-			w.replica.Receive(heard, wire.ToValidator(1), batch)
-		}
-	}
-	w.core().status.KnownHeight = 1000 // so that it waits while it learns the log's rate
-	for end := w.now.Add(5 * time.Second); w.now.Before(end); listen() {
-		w.step()
-	}
+	w.core().status.KnownHeight = 1000 // so that it waits
+	w.pass(5 * time.Second)
 	w.core().status.KnownHeight = 0
 
 	var began time.Time
@@ -93,7 +81,7 @@ func TestOldBlocksComeAtTheGuidesRate(t *testing.T) {
 			bytes += catchup.BlockSize(c.Block)
 		}
 	}
-	w.until("the whole log", time.Minute, func() bool { listen(); return len(w.disk.Holes()) == 0 })
+	w.until("the whole log", time.Minute, func() bool { return len(w.disk.Holes()) == 0 })
 	rate := float64(bytes) / w.now.Sub(began).Seconds() / (1 << 20)
 	if summary := fmt.Sprintf("%d MiB came at %.1f MiB a second", bytes>>20, rate); rate < 15 || rate > 21 {
 		t.Error(summary)

@@ -203,8 +203,8 @@ func TestResumeAfterACrash(t *testing.T) {
 	missing := w.replica.Status().MissingChunks
 	w.asked = nil
 	w.start(catchup.Config{}, chain.New(w.Roster, w.Scheme))
-	if w.restore(w.top(), time.Second); count[*wire.GetChunk](w.asked) != missing {
-		t.Fatalf("%d chunks were missing, and it asked for %d", missing, count[*wire.GetChunk](w.asked))
+	if w.restore(w.top(), time.Second); count[*wire.GetPackedChunk](w.asked) != missing {
+		t.Fatalf("%d chunks were missing, and it asked for %d", missing, count[*wire.GetPackedChunk](w.asked))
 	}
 }
 

@@ -62,6 +62,8 @@ type Disk interface {
 
 	// Hashes returns nodes of the tree of header hashes, unchecked, with zeros for those that are not held.
 	Hashes(nodes []hashtree.Node) ([]canon.Hash, error)
+	// PackedChunk is Chunk, but may return the balances as chain.AppendPacked gives them, if that is shorter.
+	PackedChunk(from uint64, index int) ([]byte, error)
 	// Manifest returns the manifest of the complete checkpoint at a height.
 	Manifest(height uint64) (*chain.Manifest, error)
 	// Page returns the profiles of a page's first count accounts, unless some may be missing. See Remains.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -21,14 +22,14 @@ const (
 
 // hashFill fetches the parts of the tree of header hashes that the disk lacks, from the top down.
 type hashFill struct {
-	fetcher *fetcher // nil until needed
+	fetcher *fetch.Fetcher // nil until needed
 	asked   map[hashtree.Node]bool
 	forget  time.Time // when all may be asked for again
 	look    time.Time // when the disk is next asked what it lacks
 }
 
 func (h *hashFill) plan(r *Replica, now time.Time) {
-	if r.books.Roster.Protocol < ledger.Protocol6 || !idle(h.fetcher) {
+	if r.books.Roster.Protocol < ledger.Protocol6 || !h.fetcher.Idle() {
 		return
 	} else if now.Before(h.look) {
 		if h.fetcher != nil { // otherwise the next sweep is soon enough
@@ -48,32 +49,33 @@ func (h *hashFill) plan(r *Replica, now time.Time) {
 		return
 	}
 	if h.fetcher == nil {
-		h.fetcher = newFetcher(r, hashWindow, backfillTries)
+		h.fetcher = r.newFetcher(fetch.Config{Window: hashWindow, Tries: backfillTries})
 	}
 	h.forget = now.Add(hashSweeps * r.config.Timing.Heartbeat)
 	for _, s := range fresh[:min(len(fresh), hashBatch)] {
 		h.asked[s.Node] = true
-		h.fetcher.add(h.task(r, s))
+		h.fetcher.Add(h.task(r, s))
 	}
 }
 
-func (h *hashFill) task(r *Replica, s hashtree.Subtree) *task {
+func (h *hashFill) task(r *Replica, s hashtree.Subtree) *fetch.Task {
 	// The top takes the odd levels, so that the many requests at the bottom are full.
 	below := s.Below((s.Level()-1)%hashLevels + 1)
-	return &task{
-		request: func(number uint64) wire.Message { return &wire.GetHashes{Request: number, Nodes: below} },
-		accept: func(m wire.Message) (bool, error) {
+	return &fetch.Task{
+		Request: func(number uint64) wire.Message { return &wire.GetHashes{Request: number, Nodes: below} },
+		Accept: func(_ ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			answer, ok := m.(*wire.Hashes)
 			if !ok {
-				return false, errWrongKind
+				return v, errWrongKind
 			}
 			nodes := answer.Of(below)
 			if _, _, ok := s.Split(nodes.Children); !ok {
-				return false, errUseless // an honest peer's copy may be damaged
+				return v, fetch.ErrUseless // an honest peer's copy may be damaged
 			}
 			r.effects.Keep.Hashes = append(r.effects.Keep.Hashes, nodes)
-			h.fetcher.cost, h.look = h.fetcher.cost+hashToll, h.fetcher.lastSent.Add(r.config.Timing.Fetch)
-			return true, nil
+			h.fetcher.Charge(hashToll)
+			h.look = h.fetcher.LastSent().Add(r.config.Timing.Fetch)
+			return fetch.Verdict{Done: true}, nil
 		},
 	}
 }

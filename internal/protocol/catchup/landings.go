@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -59,29 +60,29 @@ func (l *landings) lacks(r *Replica) (none proof.Checkpoint) {
 }
 
 // look asks for a manifest, if one is wanted.
-func (l *landings) look(r *Replica, f *fetcher) {
-	if !l.wanted || !idle(f) {
+func (l *landings) look(r *Replica, f *fetch.Fetcher) {
+	if !l.wanted || !f.Idle() {
 		return
 	}
 	c := l.lacks(r)
 	if l.wanted = false; c.Height == 0 {
 		return
 	}
-	f.add(&task{
-		request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: c.Height} },
-		accept: func(m wire.Message) (bool, error) {
+	f.Add(&fetch.Task{
+		Request: func(number uint64) wire.Message { return &wire.GetManifest{Request: number, Height: c.Height} },
+		Accept: func(_ ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			answer, ok := m.(*wire.Manifest)
 			if !ok || answer.Manifest.Checkpoint() != c {
-				return false, errors.New("not the sealed manifest")
+				return v, errors.New("not the sealed manifest")
 			}
 			from, headers := answer.Manifest.From, answer.Manifest.Headers
 			if from > c.Height || c.Height-from >= uint64(len(headers)) { // only a false log names such a one
-				return false, errors.New("the manifest does not name its blocks")
+				return v, errors.New("the manifest does not name its blocks")
 			}
 			l.known = append(l.known, landing{c, from, headers})
 			slices.SortFunc(l.known, func(a, b landing) int { return cmp.Compare(b.Height, a.Height) })
 			l.known = l.known[:min(len(l.known), maxLandings)]
-			return true, nil
+			return fetch.Verdict{Done: true}, nil
 		},
 	})
 }

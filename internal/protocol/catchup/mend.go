@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -18,31 +19,31 @@ const Remains = 1 << 31
 const maxSalvages = 4
 
 // salvageTask joins a page that nobody has whole from the remains of several copies. The sealed hash says when that has worked.
-func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *task {
+func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *fetch.Task {
 	asked, copies := wire.PageID{Book: id.Book, Number: id.Number | Remains}, map[ledger.ValidatorID][][]byte{}
-	return &task{
-		request: func(number uint64) wire.Message {
+	return &fetch.Task{
+		Request: func(number uint64) wire.Message {
 			return &wire.GetPage{Request: number, ID: asked, Count: uint16(count)}
 		},
-		accept: func(m wire.Message) (bool, error) {
+		Accept: func(from ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			remains, ok := m.(*wire.Page)
 			if !ok || remains.ID != asked || len(remains.Profiles) != int(count) {
-				return false, errors.New("not the page that was asked for")
+				return v, errors.New("not the page that was asked for")
 			}
 			if len(copies) == 0 {
 				if own, err := r.disk.Page(asked, int(count)); err == nil {
 					copies[r.config.Self] = own
 				}
 			}
-			copies[b.pages.answering.id] = remains.Profiles
-			b.pages.cost += int(count) * ledger.MaxProfile
+			copies[from] = remains.Profiles
+			b.pages.Charge(int(count) * ledger.MaxProfile)
 			for _, blanksCount := range []bool{false, true} {
 				if page := (&wire.Page{ID: id, Profiles: commonest(copies, count, blanksCount)}); page.Hash() == hash {
 					r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
-					return true, nil
+					return fetch.Verdict{Done: true}, nil
 				}
 			}
-			return false, errUseless
+			return v, fetch.ErrUseless
 		},
 	}
 }
@@ -63,20 +64,19 @@ func commonest(copies map[ledger.ValidatorID][][]byte, count uint32, blanksCount
 	return profiles
 }
 
-// chunkTask fetches a chunk of a checkpoint that the disk holds.
-func (b *backfill) chunkTask(r *Replica, c DamagedChunk) *task {
-	return &task{
-		request: func(number uint64) wire.Message {
+// mendTask fetches a chunk of a checkpoint that the disk holds.
+func mendTask(r *Replica, c DamagedChunk) *fetch.Task {
+	return &fetch.Task{
+		Request: func(number uint64) wire.Message {
 			return &wire.GetChunk{Request: number, From: c.From, Index: uint32(c.Index)}
 		},
-		accept: func(m wire.Message) (bool, error) {
+		Accept: func(_ ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			answer, ok := m.(*wire.Chunk)
 			if !ok || chain.ChunkHash(answer.Data) != c.Hash {
-				return false, errors.New("not the sealed chunk")
+				return v, errors.New("not the sealed chunk")
 			}
 			r.effects.Keep.Chunks = append(r.effects.Keep.Chunks, chain.Chunk{From: c.From, Index: c.Index, Data: answer.Data})
-			b.pages.cost += len(answer.Data)
-			return true, nil
+			return fetch.Verdict{Bytes: len(answer.Data), Done: true}, nil
 		},
 	}
 }

@@ -20,7 +20,7 @@ func TestARestorationKeepsUpWithANarrowLink(t *testing.T) {
 	link.Break = func(from ledger.ValidatorID) { w.replica.Link(w.now, from, false) }
 	w.conduct = func(from ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
 		padding := 0
-		if m, ok := request.(*wire.GetChunk); ok {
+		if m, ok := request.(*wire.GetPackedChunk); ok {
 			padding, chunks[m.Index] = chunkBytes, true
 		}
 		link.Post(from, answer, padding)

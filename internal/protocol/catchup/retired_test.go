@@ -244,7 +244,7 @@ func TestAnAbandonedRestorationLeavesNoBlocks(t *testing.T) {
 	w := newTheft(t, false)
 	w.showLie()
 	w.run(30*time.Second, func(e wire.Envelope) wire.Message {
-		if _, chunk := e.Message.(*wire.GetChunk); chunk {
+		if _, chunk := e.Message.(*wire.GetPackedChunk); chunk {
 			return &wire.Refusal{Request: requestOf(e.Message)}
 		}
 		return w.eclipsed(e)
@@ -393,7 +393,7 @@ func TestRetiredOperatorsKeysConvinceNoValidatorThatHearsTheTruth(t *testing.T) 
 		w.showLie()
 		noChunks := func(others func(wire.Envelope) wire.Message) func(wire.Envelope) wire.Message {
 			return func(e wire.Envelope) wire.Message {
-				if _, chunk := e.Message.(*wire.GetChunk); chunk {
+				if _, chunk := e.Message.(*wire.GetPackedChunk); chunk {
 					return nil
 				}
 				return others(e)

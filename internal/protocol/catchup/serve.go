@@ -26,6 +26,8 @@ func Serves(m wire.Message) (request uint64, ok bool) {
 		return m.Request, true
 	case *wire.GetChunk:
 		return m.Request, true
+	case *wire.GetPackedChunk:
+		return m.Request, true
 	case *wire.GetPage:
 		return m.Request, true
 	case *wire.GetUpdates:
@@ -120,6 +122,9 @@ func read(disk Disk, from wire.Peer, m wire.Message) (wire.Message, error) {
 		return &wire.Manifest{Request: m.Request, Manifest: manifest}, err
 	case *wire.GetChunk:
 		data, err := disk.Chunk(m.From, int(m.Index))
+		return &wire.Chunk{Request: m.Request, Data: data}, err
+	case *wire.GetPackedChunk:
+		data, err := disk.PackedChunk(m.From, int(m.Index))
 		return &wire.Chunk{Request: m.Request, Data: data}, err
 	case *wire.GetPage:
 		profiles, err := disk.Page(m.ID, min(int(m.Count), ledger.ProfilePage))

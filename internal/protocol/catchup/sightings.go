@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -19,10 +20,10 @@ const maxSightings = 16
 // A validator that is cut off cannot know whose keys have been retired, so they count only once the log has gone on, and if they then
 // still have the keys with which they spoke.
 type sightings struct {
-	fetcher *fetcher // nil until needed
-	wanted  Span     // the next step looks there, unless it is zero
-	tasks   []*task  // of the last look
-	above   Span     // what that has left above the highest block that it found, or zero
+	fetcher *fetch.Fetcher // nil until needed
+	wanted  Span           // the next step looks there, unless it is zero
+	tasks   []*fetch.Task  // of the last look
+	above   Span           // what that has left above the highest block that it found, or zero
 	seen    []sighting
 
 	landings landings // which share the fetcher
@@ -72,17 +73,17 @@ func (s *sighting) convinces(roster *ledger.Roster) bool {
 	return len(kept) > ledger.Faults(len(roster.Fleet))
 }
 
-func (s *sightings) idle() bool { return idle(s.fetcher) && s.wanted == Span{} && !s.landings.wanted }
+func (s *sightings) idle() bool { return s.fetcher.Idle() && s.wanted == Span{} && !s.landings.wanted }
 
 func (s *sightings) step(r *Replica, now time.Time, pace int) {
 	if s.idle() && len(s.seen) == 0 {
 		return
 	} else if s.fetcher == nil {
-		s.fetcher, s.tasks = newFetcher(r, 1, backfillTries), nil
+		s.fetcher, s.tasks = r.newFetcher(fetch.Config{Window: 1, Tries: backfillTries}), nil
 	}
 	s.landings.look(r, s.fetcher)
-	if s.look(r, now); !idle(s.fetcher) {
-		s.fetcher.step(now, pace)
+	if s.look(r, now); !s.fetcher.Idle() {
+		s.fetcher.Step(now, pace)
 	}
 }
 
@@ -94,7 +95,7 @@ func (s *sightings) look(r *Replica, now time.Time) {
 		}
 	}
 	span := cmp.Or(s.above, s.wanted)
-	if span == (Span{}) || slices.ContainsFunc(s.tasks, func(t *task) bool { return !t.done }) {
+	if span == (Span{}) || slices.ContainsFunc(s.tasks, func(t *fetch.Task) bool { return !t.Closed() }) {
 		return
 	}
 	if s.above, s.tasks = (Span{}), nil; span == s.wanted {
@@ -104,33 +105,33 @@ func (s *sightings) look(r *Replica, now time.Time) {
 	}
 	for _, height := range slices.Compact([]uint64{span.Last, span.First + r.random.Uint64N(span.Last-span.First+1), span.First}) {
 		s.tasks = append(s.tasks, s.poll(r, s.fetcher, height, span.Last))
-		s.fetcher.add(s.tasks[len(s.tasks)-1])
+		s.fetcher.Add(s.tasks[len(s.tasks)-1])
 	}
 }
 
 // poll asks one peer after another for a block, until enough have given the same.
-func (s *sightings) poll(r *Replica, f *fetcher, height, last uint64) *task {
+func (s *sightings) poll(r *Replica, f *fetch.Fetcher, height, last uint64) *fetch.Task {
 	givers, roster := map[canon.Hash][]ledger.ValidatorID{}, r.books.Roster
-	return &task{
-		polled:  map[ledger.ValidatorID]bool{},
-		request: getBlock(height),
-		accept: func(m wire.Message) (bool, error) {
+	return &fetch.Task{
+		Polls:   true,
+		Request: getBlock(height),
+		Accept: func(from ledger.ValidatorID, m wire.Message) (v fetch.Verdict, err error) {
 			answer, ok := m.(*wire.Blocks)
 			if !ok || len(answer.Blocks) != 1 || answer.Blocks[0].Header.Height != height || answer.Blocks[0].Header.Version >= ledger.Protocol6 {
-				return false, errUseless
+				return v, fetch.ErrUseless
 			} else if _, givenUp := answer.Blocks[0].Header.GivenUp(r.books.Roster); givenUp { // an honest peer may not know that yet
-				return false, errUseless
+				return v, fetch.ErrUseless
 			}
-			f.cost += max(BlockSize(answer.Blocks[0]), namedBlockToll)
+			f.Charge(max(BlockSize(answer.Blocks[0]), namedBlockToll))
 			mark := answer.Blocks[0].Header.Mark()
-			givers[mark.Header] = append(givers[mark.Header], f.answering.id)
+			givers[mark.Header] = append(givers[mark.Header], from)
 			seen := sighting{Mark: mark, givers: givers[mark.Header], roster: roster, head: r.height()}
 			if !seen.convinces(roster) {
-				return false, nil
+				return v, nil
 			}
 			s.seen = append(s.seen[max(0, len(s.seen)+1-maxSightings):], seen)
 			s.above = Span{max(s.above.First, height+1), last}
-			return true, nil
+			return fetch.Verdict{Done: true}, nil
 		},
 	}
 }

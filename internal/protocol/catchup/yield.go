@@ -3,6 +3,7 @@ package catchup
 import (
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -21,6 +22,7 @@ const (
 type yielding struct {
 	late        time.Duration // the age of the last block when it was committed
 	committedAt time.Time
+	lateness    float64 // from 0 to 1
 
 	checking time.Time     // when it began on an answer; zero once that has been counted
 	checked  time.Duration // spent on answers since the last rest was over
@@ -42,13 +44,17 @@ func (y *yielding) count(now time.Time) {
 	y.checked, y.checking = min(y.checked+now.Sub(y.checking), maxChecked), time.Time{}
 }
 
-// rests reports whether nothing may be asked for now. The share begins to fall at a quarter of the skew, and is least at
-// the whole, from where the validator could not vote. A block that does not come is late too: the log may be waiting for this validator.
-func (y *yielding) rests(r *Replica, now time.Time) bool {
-	timing := &r.config.Timing
+// judge sets the lateness, which begins at a quarter of the skew, and is complete at the whole, from where the validator could not
+// vote. A block that does not come is late too: the log may be waiting for this validator.
+func (y *yielding) judge(now time.Time, timing *validator.Timing) {
 	late := max(y.late, now.Sub(y.committedAt)-timing.Heartbeat)
-	lateness := min(max(float64(late)/float64(timing.Skew)*4-1, 0)/3, 1)
-	until := y.since.Add(time.Duration(float64(y.checked) * (1 + (leastShare-1)*lateness)))
+	y.lateness = min(max(float64(late)/float64(timing.Skew)*4-1, 0)/3, 1)
+}
+
+// rests reports whether nothing may be asked for now.
+func (y *yielding) rests(r *Replica, now time.Time) bool {
+	y.judge(now, &r.config.Timing)
+	until := y.since.Add(time.Duration(float64(y.checked) * (1 + (leastShare-1)*y.lateness)))
 	if !now.Before(until) {
 		y.checked = 0
 		return false

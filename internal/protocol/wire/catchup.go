@@ -53,7 +53,13 @@ func (m *GetChunk) Code(c *canon.Codec) {
 	canon.U32(c, &m.Index)
 }
 
-// Chunk answers GetChunk.
+// GetPackedChunk is a GetChunk whose answer may have the balances packed, under protocol 6 or later.
+type GetPackedChunk GetChunk
+
+// Code implements canon.Value.
+func (m *GetPackedChunk) Code(c *canon.Codec) { (*GetChunk)(m).Code(c) }
+
+// Chunk answers GetChunk and GetPackedChunk.
 type Chunk struct {
 	Request uint64
 	Data    []byte

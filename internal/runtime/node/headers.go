@@ -52,7 +52,7 @@ func (n *node) headersFrom(ctx context.Context, height uint64) (encoded []canon.
 }
 
 func (n *node) codedBlock(ctx context.Context, height uint64) (*proof.Block, error) {
-	disk, err := n.history.beginReading(ctx, n.self)
+	disk, err := n.history.beginReading(ctx, n.self, nil)
 	if err != nil {
 		return nil, err
 	}

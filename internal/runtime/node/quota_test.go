@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -175,7 +176,7 @@ func TestOneKeyCannotTakeEveryPlaceForAnswers(t *testing.T) {
 
 func TestAKeyThatReconnectsLeavesBoundedRequestsBehind(t *testing.T) {
 	var s historyServer
-	s.start(new(node))
+	s.start(&node{budget: spare.Unmeasured()})
 	accepted := 0
 	for connection := range uint32(4 * maxRequestsOfKey) {
 		peer := wire.Peer{Role: wire.Processor, Connection: connection}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -28,31 +29,49 @@ type reading struct {
 	ctx       context.Context
 	server    *historyServer
 	quota     *quota
+	job       *spare.Job // nil for a client, whose reads are live work
 	working   bool
-	wholeOnly bool // no block is to be gathered from shares
-	stint     int  // bytes since it took its place
+	began     time.Time // its place was taken
+	wholeOnly bool      // no block is to be gathered from shares
+	stint     int       // bytes since it took its place
 }
 
 // beginReading waits for the peer's quota, and then for its turn. The caller must end the reading.
-func (s *historyServer) beginReading(ctx context.Context, from wire.Peer) (*reading, error) {
-	r := &reading{Disk: s.store, ctx: ctx, server: s, quota: s.quotas.of(from)}
+func (s *historyServer) beginReading(ctx context.Context, from wire.Peer, job *spare.Job) (*reading, error) {
+	r := &reading{Disk: s.store, ctx: ctx, server: s, quota: s.quotas.of(from), job: job}
 	return r, r.resume()
 }
 
 func (r *reading) resume() error {
-	err := r.quota.history.await(r.ctx.Done(), r.server.quotas.historyRate(time.Now()), requestWork)
-	if err == nil {
-		err = r.server.beginWork(r.ctx)
+	if err := r.quota.history.await(r.ctx.Done(), r.server.quotas.historyRate(time.Now()), requestWork); err != nil {
+		return err
 	}
-	r.working, r.stint = err == nil, 0
+	return r.begin()
+}
+
+// begin takes a place for work. It waits for the budget without one, so that no client waits with it.
+func (r *reading) begin() (err error) {
+	if r.job != nil {
+		err = r.job.Await(r.ctx)
+	}
+	if err == nil {
+		err = r.server.beginWork(r.ctx, r.job == nil)
+	}
+	r.working, r.began, r.stint = err == nil, time.Now(), 0
 	return err
 }
 
 func (r *reading) end() {
-	if r.working {
-		r.server.endWork(r.stint)
+	if !r.working {
+		return
 	}
-	r.working = false
+	sending := time.Duration(r.stint) * sendTime
+	if r.working = false; r.job != nil {
+		r.job.Did(r.began.Add(-sending), time.Now())
+	} else {
+		r.server.restFor(min(time.Since(r.began), maxCounted) + sending)
+	}
+	<-r.server.work
 }
 
 func (r *reading) charge(bytes int) {
@@ -79,6 +98,12 @@ func (r *reading) Block(height uint64) (*proof.Block, error) {
 
 func (r *reading) Chunk(from uint64, index int) ([]byte, error) {
 	data, err := r.Disk.Chunk(from, index)
+	r.charge(len(data))
+	return data, err
+}
+
+func (r *reading) PackedChunk(from uint64, index int) ([]byte, error) {
+	data, err := r.Disk.PackedChunk(from, index)
 	r.charge(len(data))
 	return data, err
 }

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// The process gives way only while it has had more of the processors than grace, and one part in leastShare of the time
+	// The process gives way only while it has had more of the processors than grace, and a least share of the time
 	// besides. So a short start never does, and a long one ends on a machine that has nothing to spare.
-	grace      = 400 * time.Millisecond
-	leastShare = 5
+	grace = 400 * time.Millisecond
+	// A replay needs more than a start, since the log grows meanwhile: at 200,000 transfers a second, it gains from about an eighth.
+	leastOfStart, leastOfReplay = 1.0 / 5, 1.0 / 3
 	// interval is how often that is checked.
 	interval = 50 * time.Millisecond
 )
@@ -22,14 +23,23 @@ const (
 // left to raise it, and Go makes no thread from one that is locked. See journal/yielding-starts.md.
 func Begin() (end func() error) {
 	runtime.LockOSThread()
-	p, began, used := ownPriority(), time.Now(), cpuTime()
+	stop := giveWay(ownPriority(), leastOfStart)
+	return sync.OnceValue(func() error {
+		defer runtime.UnlockOSThread()
+		return stop()
+	})
+}
+
+// giveWay keeps a priority low whenever the process has had its least share of a core, until end is called.
+func giveWay(p *priority, least float64) (end func() error) {
+	began, used := time.Now(), cpuTime()
 	stop, stopped := make(chan struct{}), make(chan error)
 	go func() {
 		var err error
 		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ticks:
-				if cpuTime()-used > grace+time.Since(began)/leastShare {
+				if cpuTime()-used > grace+time.Duration(least*float64(time.Since(began))) {
 					p.lower()
 				} else {
 					err = cmp.Or(err, p.restore())
@@ -40,11 +50,10 @@ func Begin() (end func() error) {
 			}
 		}
 	}()
-	return sync.OnceValue(func() error {
-		defer runtime.UnlockOSThread()
+	return func() error {
 		close(stop)
 		return <-stopped
-	})
+	}
 }
 
 func cpuTime() time.Duration {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -15,14 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func lowered(t *testing.T) (threads int) {
-	entries, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, entry := range entries {
-		thread, _ := strconv.Atoi(entry.Name())
-		if now, err := unix.SchedGetAttr(thread, 0); err == nil && now.Policy == lowestPolicy() {
+func lowered() (threads int) {
+	for _, thread := range allThreads() {
+		if now, err := unix.SchedGetAttr(thread, 0); err == nil && now.Policy != unix.SCHED_NORMAL {
 			threads++
 		}
 	}
@@ -65,11 +59,11 @@ func TestNothingKeepsTheLowPriority(t *testing.T) {
 		}()
 	}
 	made.Wait()
-	if got := lowered(t); got != 1 || p.group == (group() == before) {
+	if got := lowered(); got != 1 || p.group == (group() == before) {
 		t.Errorf("%d threads give way, in the group %q", got, group())
 	}
-	if err := p.restore(); err != nil || lowered(t) > 0 || group() != before {
-		t.Errorf("%d threads still give way, in the group %q: %v", lowered(t), group(), err)
+	if err := p.restore(); err != nil || lowered() > 0 || group() != before {
+		t.Errorf("%d threads still give way, in the group %q: %v", lowered(), group(), err)
 	}
 }
 
@@ -80,13 +74,18 @@ func TestARankIsThatOfTheWholeSession(t *testing.T) {
 	if !ownsGroup() {
 		t.Skip("there are no autogroups")
 	}
-	var rank Rank
+	var s Standing
 	for _, next := range []Rank{Replaying, Voting} {
-		for rank.Become(next); rank != next; rank.Become(next) {
-			time.Sleep(interval)
+		for began := time.Now(); ; { // it gives way only once it has had its grace
+			if err := s.Become(next); err != nil || time.Since(began) > time.Minute {
+				t.Fatalf("the group does not get the rank %d: %v", next, err)
+			}
+			if got, _ := os.ReadFile(groupFile); strings.HasSuffix(string(got), fmt.Sprintf(" nice %d\n", next)) {
+				break
+			}
 		}
-		if got, _ := os.ReadFile(groupFile); !strings.HasSuffix(string(got), fmt.Sprintf(" nice %d\n", next)) {
-			t.Errorf("the group of rank %d is %q", next, got)
-		}
+	}
+	if lowered() > 0 {
+		t.Error("a voter's thread still gives way")
 	}
 }

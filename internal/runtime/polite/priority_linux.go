@@ -22,22 +22,52 @@ const (
 	groupFile = "/proc/self/autogroup"
 )
 
-// priority is that of one thread, and of its group. It changes only what has its default, and what it may change back.
+// priority is that of some threads, and of their group. It changes only what has its default, and what it may change back.
 type priority struct {
-	id            int
+	threads       func() []int
 	lowest        uint32
 	thread, group bool // have been lowered
 }
 
-func ownPriority() *priority { return &priority{id: unix.Gettid(), lowest: lowestPolicy()} }
+func ownPriority() *priority {
+	own := []int{unix.Gettid()}
+	return &priority{threads: func() []int { return own }, lowest: lowestPolicy()}
+}
+
+// processPriority does without the idle class. Where the group has no effect, that would starve whoever is to raise it again.
+func processPriority() *priority { return &priority{threads: allThreads, lowest: unix.SCHED_BATCH} }
+
+func allThreads() (ids []int) {
+	entries, _ := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		id, _ := strconv.Atoi(entry.Name())
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// move gives the threads of one class another, and returns how many it has moved.
+func (p *priority) move(from, to uint32, slice time.Duration) (moved int, failure error) {
+	for _, id := range p.threads() {
+		if now, err := unix.SchedGetAttr(id, 0); err != nil || now.Policy != from {
+			continue
+		}
+		if err := set(id, to, slice); err == nil {
+			moved++
+		} else if !errors.Is(err, unix.ESRCH) {
+			failure = err
+		}
+	}
+	return moved, failure
+}
 
 // lower ignores errors: where a setting is refused, the neighbours only wait longer.
 func (p *priority) lower() {
-	if now, err := unix.SchedGetAttr(p.id, 0); err == nil && now.Policy == unix.SCHED_NORMAL {
-		p.thread = set(p.id, p.lowest, longSlice) == nil
+	if moved, _ := p.move(unix.SCHED_NORMAL, p.lowest, longSlice); moved > 0 {
+		p.thread = true
 	}
 	if !p.group && ownsGroup() {
-		p.group = os.WriteFile(groupFile, []byte("15"), 0) == nil
+		p.group = os.WriteFile(groupFile, []byte(strconv.Itoa(int(Replaying))), 0) == nil
 	}
 }
 
@@ -50,9 +80,6 @@ var ownsGroup = sync.OnceValue(func() bool {
 
 // rankGroup returns false if it is to be tried again.
 func rankGroup(r Rank) bool {
-	if !ownsGroup() {
-		return true
-	}
 	err := os.WriteFile(groupFile, []byte(strconv.Itoa(int(r))), 0)
 	if errors.Is(err, unix.EPERM) && r < Voting {
 		return rankGroup(Voting)
@@ -67,8 +94,9 @@ func (p *priority) restore() (err error) {
 			time.Sleep(interval)
 		}
 	}
-	if p.thread {
-		p.thread, err = false, errors.Join(err, set(p.id, unix.SCHED_NORMAL, 0))
+	for p.thread { // one may have made another meanwhile
+		moved, failure := p.move(p.lowest, unix.SCHED_NORMAL, 0)
+		p.thread, err = moved > 0 && failure == nil, errors.Join(err, failure)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
@@ -27,7 +26,6 @@ import (
 // damage the state may be below Live.Height. Call it before Append or Keep. A later call must follow a Flush, and
 // leaves the scrub as it is.
 func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State, wal.Live, error) {
-	began := time.Now()
 	if err := s.accept(founding); err != nil {
 		return nil, wal.Live{}, err
 	}
@@ -63,7 +61,7 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 		}
 	}
 	s.loaded.top, s.loaded.unread = s.Height(), unread
-	s.scrub.once.Do(func() { s.startScrub(lineage{roster: state.Roster(), height: state.Height()}, time.Since(began)) })
+	s.scrub.once.Do(func() { s.startScrub(lineage{roster: state.Roster(), height: state.Height()}) })
 	return state, s.Live(), s.Err()
 }
 

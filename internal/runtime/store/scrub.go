@@ -3,26 +3,19 @@ package store
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
-	// The scrub works for scrubBurst and then rests, so that it takes one part in scrubShare of the process's threads, and at
-	// most half of the disk's time. It goes by the time that reading took, and so slows down when either is busy.
-	scrubBurst = 4 * time.Millisecond
-	scrubShare = 8
-	// minScrubPace, in bytes a second, cuts a rest short, so that the scrub ends on a starved machine too.
-	minScrubPace = 4 << 20
-	// It first waits for scrubDelay times what loading took beyond longStart, up to maxScrubDelay. If the whole fleet has lost
-	// power, its handshakes and its backlog need the processors first.
-	longStart, scrubDelay, maxScrubDelay = 2 * time.Second, 3, 30 * time.Second
+	// The scrub works for scrubBurst and then rests, so that it keeps to its budget, and takes at most half of the disk's time.
+	scrubBurst = 2 * time.Millisecond
 	// scrubRetry is the pause before it returns to what it could not open.
 	scrubRetry = 5 * time.Second
 )
@@ -39,7 +32,7 @@ type scrub struct {
 	// For its own goroutine, of which there is only ever one.
 	once sync.Once
 	woke time.Time
-	read int // bytes since then
+	job  *spare.Job
 }
 
 // Unchecked returns how many blocks, at most, and how many pages of profiles have yet to be read back.
@@ -80,8 +73,7 @@ func (s *Store) Sound() uint64 {
 	return height
 }
 
-func (s *Store) startScrub(own lineage, loading time.Duration) {
-	delay := min(scrubDelay*(loading-longStart), maxScrubDelay)
+func (s *Store) startScrub(own lineage) {
 	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
@@ -89,7 +81,7 @@ func (s *Store) startScrub(own lineage, loading time.Duration) {
 	s.background.Go(s.patrolCheckpoints)
 	s.background.Go(func() {
 		compared := map[uint64]bool{}
-		for s.pause(delay); s.Err() == nil; {
+		for s.Err() == nil {
 			var blockErr, pageErr error
 			s.scrub.woke = time.Now()
 			hashErr := s.scrubHashes()
@@ -139,7 +131,6 @@ func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, 
 		last = g
 		b, err := s.Block(height)
 		if err == nil {
-			s.scrub.read += catchup.BlockSize(b)
 			if err := own.admit(b, s.blocks.dir.join(g.name())); err != nil {
 				s.stop(err)
 			}
@@ -187,7 +178,6 @@ func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure err
 			left, failure = append(left, id), err
 		} else {
 			s.scrub.update(func() { s.scrub.pages-- })
-			s.scrub.read += pageBytes
 		}
 		if !s.restScrub() {
 			return pages, s.Err()
@@ -219,14 +209,13 @@ func (s *Store) resumPages() (failure error) {
 
 // restScrub rests if that is due, and reports whether to go on.
 func (s *Store) restScrub() bool {
-	if worked := time.Since(s.scrub.woke); worked >= scrubBurst {
-		threads := time.Duration(min(runtime.GOMAXPROCS(0), scrubShare/2))
-		rest := worked * (scrubShare - threads) / threads
-		if s.scrub.read > 0 {
-			rest = min(rest, time.Duration(s.scrub.read)*time.Second/minScrubPace)
+	if now := time.Now(); now.Sub(s.scrub.woke) >= scrubBurst {
+		s.scrub.job.Did(s.scrub.woke, now)
+		for rest := min(now.Sub(s.scrub.woke), 10*scrubBurst); rest > 0 && s.Err() == nil; rest = s.scrub.job.Due(now).Sub(now) {
+			s.pause(rest)
+			now = time.Now()
 		}
-		s.pause(rest)
-		s.scrub.woke, s.scrub.read = time.Now(), 0
+		s.scrub.woke = now
 	}
 	return s.Err() == nil
 }

@@ -98,16 +98,19 @@ func BenchmarkPacking(b *testing.B) {
 		balances[i] = min(random.Int64N(10), 1) * int64(1e5*math.Exp(2*random.NormFloat64()))
 	}
 	data := chain.EncodeBalances(balances)
-	packed := appendPacked(nil, data)
+	packed := chain.AppendPacked(nil, data)
 	b.Run("pack", func(b *testing.B) {
 		for b.Loop() {
-			packed = appendPacked(packed[:0], data)
+			packed = chain.AppendPacked(packed[:0], data)
 		}
 		b.ReportMetric(float64(len(packed))/chain.ChunkAccounts, "bytes/account")
 	})
 	b.Run("unpack", func(b *testing.B) {
 		for b.Loop() {
-			must(b, errorOf(unpack(balances, packed)))
+			must(b, errorOf(chain.Unpack(balances, packed)))
 		}
 	})
 }
+
+// The format of a packed chunk fixes these.
+const groupBalances, widestPacked = 64, 57

@@ -39,6 +39,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -64,6 +65,8 @@ type Options struct {
 	// It must not keep them, since Load may drop that state for another.
 	// It is off unless given, and gains what Prepare in catchup.Config does.
 	Prepare func(balances [][]int64)
+	// Budget paces the scrub. By default the store has one of its own.
+	Budget *spare.Budget
 }
 
 // Store is safe for concurrent use.
@@ -149,7 +152,10 @@ func open(path string, options Options) (*Store, error) {
 	if options.Owner != nil {
 		s.self = uint64(*options.Owner) + 1
 	}
-	s.prepare = options.Prepare
+	if options.Budget == nil {
+		options.Budget = spare.Unmeasured()
+	}
+	s.prepare, s.scrub.job = options.Prepare, options.Budget.Job()
 	if s.prepare == nil {
 		s.prepare = func([][]int64) {}
 	}

@@ -28,4 +28,11 @@ func TestAStateIsGivenUpOnlyForACheckpointThatIsSmallerThanTheBlocks(t *testing.
 			t.Errorf("it is wrong about %+v", c)
 		}
 	}
+	// Each restoration takes as long as 200 such blocks, so there would be no end of them.
+	if !restores(200, 10_000) {
+		t.Error("it does not restore the first checkpoint")
+	}
+	if s.AfterRestoring(1); restores(200, 10_000) || !restores(2000, 10_000) {
+		t.Error("it is wrong about the checkpoint after one that it has just restored")
+	}
 }

@@ -1,6 +1,7 @@
-package node
+package spare
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,8 +29,10 @@ func TestThrottlingIsSeenInTheProcessesOwnCgroups(t *testing.T) {
 		mount := &procfs.MountInfo{FSType: c.kind, Root: c.root, MountPoint: t.TempDir(), SuperOptions: map[string]string{"cpu": ""}}
 		files := quotaFiles([]procfs.Cgroup{c.group}, []*procfs.MountInfo{mount})
 		after := func(stat string) string {
-			must(t, os.MkdirAll(filepath.Join(mount.MountPoint, c.throttled), 0o700))
-			must(t, os.WriteFile(filepath.Join(mount.MountPoint, c.throttled, "cpu.stat"), []byte(stat), 0o600))
+			dir := filepath.Join(mount.MountPoint, c.throttled)
+			if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "cpu.stat"), []byte(stat), 0o600)); err != nil {
+				t.Fatal(err)
+			}
 			return readThrottled(files)
 		}
 		before := after("nr_periods 10\nnr_throttled 3\n")

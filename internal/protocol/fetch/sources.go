@@ -1,4 +1,4 @@
-package catchup
+package fetch
 
 import (
 	"math/rand/v2"
@@ -8,14 +8,18 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// perSource is the most requests that one source has at a time.
-const perSource = 4
+const (
+	// perSource is the most requests that one source has at a time.
+	perSource = 4
+	// requestBytes is added to the size of every answer, so that tiny ones count alike.
+	requestBytes = 1 << 10
+)
 
 // source is a peer, and how it has served.
 type source struct {
 	id      ledger.ValidatorID
 	local   bool          // in this validator's region
-	cost    time.Duration // of an answer, smoothed and with penalties; zero until it has been tried
+	cost    time.Duration // of an answer of the full size, smoothed and with penalties; zero until it has been tried
 	busy    int           // requests that it has not answered, overdue ones included
 	strikes int           // failures in a row
 	resting time.Time     // it is asked nothing until then
@@ -31,22 +35,20 @@ func (s *source) free(now time.Time) bool {
 // sources gives each request to the peer that should answer it soonest. So a crawler gets next to
 // nothing, and the load spreads just as far as spreading helps.
 type sources struct {
-	all      []source // own region first, and otherwise in an order of this replica's own
+	all      []source // own region first, and otherwise in an order of this fetcher's own
 	recent   [15]time.Duration
+	sizes    [15]int // the verified bytes of those answers
 	answers  int
 	typical  time.Duration // the median of recent
 	explored time.Time
 	random   *rand.Rand
 }
 
-func newSources(r *Replica) *sources {
-	roster, self := r.books.Roster, r.config.Self
-	if noted := r.config.Noted; noted != nil && noted.DescendsFrom(roster) {
-		roster = noted
-	}
-	s := &sources{typical: r.config.Timing.Fetch, random: r.random}
+func newSources(config *Config) *sources {
+	roster, self := config.Roster, config.Self
+	s := &sources{typical: config.Pause, random: config.Random}
 	var far []source
-	for _, i := range r.random.Perm(len(roster.Fleet)) {
+	for _, i := range s.random.Perm(len(roster.Fleet)) {
 		switch id := roster.Fleet[i]; {
 		case id == self:
 		case int(self) < len(roster.Validators) && roster.Validators[id].Region == roster.Validators[self].Region:
@@ -80,7 +82,7 @@ func (s *sources) mayExplore(now time.Time, interval time.Duration) bool {
 // goes to a source that has just served or, failing that, to any at random, since a whole region may be
 // down. To explore, it takes the source that it has left alone for longest, since those that it knows may
 // all be slow.
-func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
+func (s *sources) pick(now time.Time, t *Task, retry, explore bool) (best *source) {
 	start := 0
 	better := func(peer *source) bool { return s.expected(peer) < s.expected(best) }
 	if explore {
@@ -97,7 +99,7 @@ func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
 		}
 	}
 	for i := range s.all {
-		if peer := &s.all[(start+i)%len(s.all)]; peer.free(now) && (best == nil || better(peer)) {
+		if peer := &s.all[(start+i)%len(s.all)]; peer.free(now) && t.suits(peer) && (best == nil || better(peer)) {
 			best = peer
 		}
 	}
@@ -110,26 +112,28 @@ func (s *sources) pick(now time.Time, retry, explore bool) (best *source) {
 }
 
 // poll takes the best source that has not been asked, or returns nil.
-func (s *sources) poll(asked map[ledger.ValidatorID]bool) (best *source) {
+func (s *sources) poll(t *Task) (best *source) {
 	for i := range s.all {
-		if peer := &s.all[i]; !asked[peer.id] && (best == nil || s.expected(peer) < s.expected(best)) {
+		if peer := &s.all[i]; !t.polled[peer.id] && t.suits(peer) && (best == nil || s.expected(peer) < s.expected(best)) {
 			best = peer
 		}
 	}
 	if best != nil {
-		best.busy, asked[best.id] = best.busy+1, true
+		best.busy, t.polled[best.id] = best.busy+1, true
 	}
 	return best
 }
 
-// served records a useful answer.
-func (s *sources) served(peer *source, took time.Duration) {
+// served records a useful answer. One that is short counts for the time that the longest of late would have taken, so a
+// source gains nothing by being quick to give little.
+func (s *sources) served(peer *source, took time.Duration, bytes int) {
 	took = max(took, time.Microsecond)
+	s.recent[s.answers%len(s.recent)], s.sizes[s.answers%len(s.sizes)] = took, bytes
+	cost := time.Duration(min(float64(took)*float64(slices.Max(s.sizes[:])+requestBytes)/float64(bytes+requestBytes), float64(time.Hour)))
 	if peer.cost == 0 || peer.strikes > 0 {
-		peer.cost = took
+		peer.cost = cost
 	}
-	peer.cost, peer.strikes = (3*peer.cost+took)/4, 0
-	s.recent[s.answers%len(s.recent)] = took
+	peer.cost, peer.strikes = (3*peer.cost+cost)/4, 0
 	s.answers++
 	sorted := slices.Sorted(slices.Values(s.recent[:min(s.answers, len(s.recent))]))
 	s.typical = sorted[len(sorted)/2]

@@ -1,0 +1,37 @@
+package blocksync
+
+import "github.com/tidewater-ledger/tidewater/proof"
+
+const (
+	// A replay costs about entryBytes for each entry. Each block's header, with the check of its votes, counts as blockWeight more.
+	entryBytes, blockWeight = 48, 8 << 10
+	// Each restoration in a row must spare four times as much as the last, up to mostRestorations of them.
+	mostRestorations = 8
+)
+
+// AfterRestoring must follow New. It says how many checkpoints have been restored without bringing this validator to the present.
+func (s *Syncer) AfterRestoring(times int) { s.restorations = min(times, mostRestorations) }
+
+// checkpointBytes is about what a restoration fetches.
+func (s *Syncer) checkpointBytes() (size uint64) {
+	for _, book := range s.state.Books().Books {
+		size += 8 * uint64(book.Accounts)
+	}
+	return size
+}
+
+// farBehind is the number of blocks up to which replaying them is cheaper than restoring a checkpoint, even if each
+// is half a megabyte that costs four times as much to execute as to copy. A restoration replays up to two epochs.
+func (s *Syncer) farBehind() uint64 { return s.checkpointBytes()>>21 + s.env.Params.EpochRounds }
+
+// worthRestoring reports whether a head's checkpoint is the shorter way to it. A state is given up only for a checkpoint that is
+// smaller than the blocks which it spares. On a crowded machine a restoration can take so long that this holds again as soon as it
+// has ended, so each raises the bar for the next.
+func (s *Syncer) worthRestoring(head *proof.Header) bool {
+	own, position := s.state.Height(), s.state.Books().Position
+	if head.Checkpoint.Height <= own+s.farBehind()<<(2*s.restorations) {
+		return false
+	}
+	perBlock := blockWeight + entryBytes*(max(head.Position, position)-position)/(head.Height-own)
+	return own == 0 || perBlock*(head.Checkpoint.Height-own) > s.checkpointBytes()<<(2*s.restorations)
+}

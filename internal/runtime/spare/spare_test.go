@@ -1,0 +1,101 @@
+package spare
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// work runs jobs with slices of some lengths for ten seconds on one thread, and returns the share of the time that each had.
+func work(t *testing.T, b *Budget, slices ...time.Duration) []float64 {
+	const length = 10 * time.Second
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithTimeout(t.Context(), length)
+	defer cancel()
+	shares := make([]float64, len(slices))
+	var jobs sync.WaitGroup
+	for i, slice := range slices {
+		jobs.Go(func() {
+			for job := b.Job(); job.Await(ctx) == nil; shares[i] += float64(slice) / float64(length) {
+				began := time.Now()
+				time.Sleep(slice)
+				job.Did(began, time.Now())
+			}
+		})
+	}
+	jobs.Wait()
+	return shares
+}
+
+func TestJobsShareWhatLiveWorkLeavesAndNeverGetNothing(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		idle, lateness float64
+		live           bool
+		slices         []time.Duration
+		each           float64
+	}{
+		"an idle machine":        {idle: 2, slices: []time.Duration{2 * ms}, each: mostShare},
+		"a busy one":             {idle: 0.5, slices: []time.Duration{2 * ms}, each: 0.25},
+		"a full one":             {slices: []time.Duration{2 * ms}, each: leastShare},
+		"a late log":             {idle: 2, lateness: 1, slices: []time.Duration{2 * ms}, each: leastShare},
+		"live work without end":  {idle: 2, live: true, slices: []time.Duration{2 * ms}, each: leastShare},
+		"long and short slices":  {idle: 0.5, slices: []time.Duration{ms / 10, 2 * ms, 20 * ms}, each: 0.25 / 3},
+		"several that get least": {live: true, slices: []time.Duration{ms, 5 * ms}, each: leastShare / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := Measuring(func() float64 { return c.idle })
+				b.SetLateness(c.lateness)
+				b.SetLive(c.live)
+				for _, share := range work(t, b, c.slices...) {
+					if math.Abs(share-c.each) > c.each/10 {
+						t.Errorf("a job had %.3f of the time, and not %.3f", share, c.each)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestTheBudgetFollowsTheMachineWithinSeconds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	now, cores := time.Unix(1e9, 0), 2.0
+	job := Measuring(func() float64 { return cores }).Job()
+	after := func(d time.Duration) (share float64) {
+		for end := now.Add(d); now.Before(end); now = now.Add(50 * time.Millisecond) {
+			share = job.Share(now)
+		}
+		return share
+	}
+	idle := after(time.Second)
+	cores = 0
+	full := after(time.Second)
+	cores = 2
+	if again := after(2 * time.Second); idle != mostShare || full != leastShare || again < mostShare*0.99 {
+		t.Errorf("the budget was %v, then %v, and then %v", idle, full, again)
+	}
+	now, cores = now.Add(time.Minute), 0
+	if share := job.Share(now); share != leastShare {
+		t.Errorf("after a rest it begins with %v on a full machine", share)
+	}
+}
+
+func TestNoCoreIsIdleForAProcessThatHasMetItsQuota(t *testing.T) {
+	before := usage{at: time.Unix(100, 0), idle: 50, throttled: "3"}
+	for name, c := range map[string]struct{ got, want float64 }{
+		"its machine":       {usage{time.Unix(102, 0), 56, "3"}.idleSince(before), 3},
+		"its container":     {usage{time.Unix(102, 0), 56, "4"}.idleSince(before), 0},
+		"the first measure": {before.idleSince(usage{}), unmeasured},
+		"no measure":        {usage{}.idleSince(before), unmeasured},
+		"no time between":   {before.idleSince(before), unmeasured},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: %v, not %v", name, c.got, c.want)
+		}
+	}
+}
