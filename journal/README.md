@@ -600,3 +600,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [107: manifests lead past a lost block again](manifests-lead-past-a-lost-block.md): what 537f0ad could fetch in a stall; why one case cannot be mended.
 - [Bug 114: a gateway that skipped a revocation's block](revocations-in-the-tip.md): the tip sums up the list, and a client is learning until it has that.
 - [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
+- [The log limits a theft, lets the authority clean up, and closes accounts](limits-permits-and-closures.md): daily limits, permits, a closed account as a balance of −1, and a bound on all holds.

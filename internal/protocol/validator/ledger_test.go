@@ -57,3 +57,22 @@ func TestAValidatorWhoseStateIsBrokenStopsWithoutVoting(t *testing.T) {
 	}
 	t.Error("it did not stop")
 }
+
+// The programs of protocol 5 cannot read a closure, so a block with one would stop them all.
+func TestNoBatchIsKeptWhoseEntriesItsProtocolLacks(t *testing.T) {
+	for protocol, kept := range map[ledger.Protocol]bool{ledger.Protocol5: false, ledger.Protocol6: true} {
+		for committee := range 2 {
+			fleet := newFleet(2, 4, func(g *ledger.Genesis) { g.Protocol = protocol })
+			s, w := voting(t, fleet, follower(fleet, 0)), fleet.Writer(0)
+			closure := w.Bundle(ledger.Entry{Kind: ledger.Close})
+			for s.params.LaneOf(closure.ID, 0) != s.params.Lane(committee) {
+				closure = w.Bundle(ledger.Entry{Kind: ledger.Close})
+			}
+			batch := s.batch(committee, closure)
+			s.hear(s.proposal(batch, 0))
+			if s.run(0); (s.slots.Batch(batch.Digest()) != nil) != kept {
+				t.Errorf("under protocol %d, the batch of committee %d is kept: %t", protocol, committee, !kept)
+			}
+		}
+	}
+}
