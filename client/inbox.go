@@ -70,12 +70,13 @@ type inbox struct {
 	asides sync.WaitGroup
 	bulk   atomic.Int64 // of all backlogs
 
-	mu      sync.Mutex
-	pending int       // entries that are accepted and unanswered
-	oldest  time.Time // when the first of those was accepted; never later than that
-	closed  bool
-	waiting []mail // each for one turn of the loop
-	spare   []mail
+	mu       sync.Mutex
+	pending  int       // entries that are accepted and unanswered
+	oldest   time.Time // when the first of those was accepted; never later than that
+	answered uint64    // entries, ever
+	closed   bool
+	waiting  []mail // each for one turn of the loop
+	spare    []mail
 }
 
 // mail is submissions with their entries, one after another.
@@ -211,7 +212,7 @@ func (b *inbox) swap(used mail) (oldest mail) {
 func (b *inbox) release(entries int, oldest *submission) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pending -= entries
+	b.pending, b.answered = b.pending-entries, b.answered+uint64(entries)
 	if oldest != nil {
 		b.oldest = oldest.at
 	} else if len(b.waiting) > 0 {

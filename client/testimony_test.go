@@ -21,8 +21,8 @@ type indexWithSeal struct {
 	seal *proof.Sealed
 }
 
-func (x indexWithSeal) LastSeal() *proof.Sealed { return x.seal }
-func (indexWithSeal) KeepSeal(*proof.Sealed)    {}
+func (x indexWithSeal) LastSeal() *proof.Sealed    { return x.seal }
+func (indexWithSeal) KeepSeal(*proof.Sealed) error { return nil }
 
 // One validator proves the second log. Another answers only once the client has stopped.
 func TestAContradictedClientStillShowsItsSealToASlowerValidator(t *testing.T) {

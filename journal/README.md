@@ -601,3 +601,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Bug 114: a gateway that skipped a revocation's block](revocations-in-the-tip.md): the tip sums up the list, and a client is learning until it has that.
 - [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
 - [The log limits a theft, lets the authority clean up, and closes accounts](limits-permits-and-closures.md): daily limits, permits, a closed account as a balance of −1, and a bound on all holds.
+- [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
+- [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.

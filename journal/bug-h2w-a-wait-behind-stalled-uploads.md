@@ -8,7 +8,7 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 
 **Fix.** It ends with the earlier of the two. A free place is still taken after the wait has run out, so `wait=0s` submits as before. The tester's script now gets its 429 after 1.0 s.
 
-**Test.** `TestStalledUploadsDoNotHoldARequestBeyondItsWait` is held for 15 s without the fix.
+**Test.** A request was held for 15 s without the fix. `TestSendersThatHaveStoppedGiveWayAndASlowOneDoesNot` now has that case.
 
 **Cost.** A request with a very short wait gets 429 if all 128 places are busy for that moment.
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Commit: c4af8c3. Status: current.
 
+*A gateway can now tell most cuts from a stall, and [says so sooner](saying-what-it-cannot-do.md).*
+
 ## The problem
 
 Trials from outside found gateways that answered 200 from the past. One was cut off, and kept its streams alive while a hold lapsed unseen.

@@ -153,6 +153,6 @@ func getPatiently(ctx context.Context, caller *api.Caller, path string, answer a
 			return err
 		}
 		fmt.Fprintln(stderr, "asking again:", escape.Terminal(err.Error()))
-		time.Sleep(time.Second)
+		api.Pause(ctx, err, time.Second)
 	}
 }

@@ -65,6 +65,15 @@ func TestHostsFoundOneNetworkApart(t *testing.T) {
 	}
 }
 
+func TestAHostsFileMayEndItsLinesInAnyWay(t *testing.T) {
+	for _, end := range []string{"\r\n", "\r"} {
+		hosts := "# name region" + end + "a east" + end + "b west" + end
+		if _, g := found(t, Spread{Hosts: hosts, PerHost: 2, Shape: Shape{Committees: new(int64(1)), CommitteeSize: new(int64(4))}}, "b"); len(g.Validators) != 4 {
+			t.Errorf("with %q there are %d validators", end, len(g.Validators))
+		}
+	}
+}
+
 func TestAShapeSetsTheQuotaOfWork(t *testing.T) {
 	shape := Shape{Committees: new(int64(1)), CommitteeSize: new(int64(4)), BatchWork: new(int64(8 << 20))}
 	_, g := found(t, Spread{Hosts: "a east", PerHost: 4, Shape: shape}, "a")

@@ -43,7 +43,7 @@ func (s Spread) Found(d Dir, host string) error {
 		return err
 	}
 	f.date = cmp.Or(s.Founded, time.Now().Truncate(s.Shape.trustPeriod()/2))
-	for i, line := range strings.Split(s.Hosts, "\n") {
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(s.Hosts), "\n") {
 		if err := f.addHost(line, s.PerHost); err != nil {
 			return fmt.Errorf("%w: hosts, line %d: %w", ErrShape, i+1, err)
 		}

@@ -113,6 +113,14 @@ func (v *Validator) Metrics() string {
 type Gateway struct {
 	Program
 	Caller *api.Caller
+
+	disk chan struct{} // holds a value while it is in use
+}
+
+// StallDisk keeps the gateway from saving a seal, until the function that it returns is called. It cannot be stopped meanwhile.
+func (g *Gateway) StallDisk() (release func()) {
+	g.disk <- struct{}{}
+	return func() { <-g.disk }
 }
 
 // Gateway starts one for a processor, on a new folder. It fills in what `tidewater dev` would.
@@ -120,6 +128,7 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	token, err := os.ReadFile(f.Dir.GatewayToken(p))
 	f.must(err)
 	g := &Gateway{Program: Program{Host: f.net.NewHost(), DataDir: f.t.TempDir(), fleet: f}}
+	g.disk, c.BeforeSaving = make(chan struct{}, 1), func() { g.StallDisk()() }
 	address := g.Address(httpPort)
 	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
 	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial

@@ -35,6 +35,8 @@ func (h *Host) newConn(address *net.TCPAddr) *conn {
 
 func passed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
 
+func (c *conn) held() bool { return c.host.held || c.host.cut && c.address.Port == 0 }
+
 func (c *conn) Read(p []byte) (int, error) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()
@@ -44,7 +46,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, net.ErrClosed
 		case passed(c.readDeadline):
 			return 0, os.ErrDeadlineExceeded
-		case len(c.arriving) == 0 || c.host.held || c.peer.host.held && !c.peer.closed:
+		case len(c.arriving) == 0 || c.held() || c.peer.held() && !c.peer.closed:
 			c.wait(c.readDeadline)
 		case !passed(c.arriving[0].due):
 			c.wait(c.readDeadline, c.arriving[0].due)

@@ -27,6 +27,7 @@ type Host struct {
 	ip    netip.Addr
 	conns map[*conn]bool
 	held  bool
+	cut   bool // what it has dialled is held
 	delay time.Duration
 }
 
@@ -81,14 +82,20 @@ func (h *Host) Dial(ctx context.Context, _, address string) (net.Conn, error) {
 
 // Hold keeps back all bytes to and from the host, until the function that it returns is called. Its peers take it for frozen.
 func (h *Host) Hold() (release func()) {
-	h.setHeld(true)
-	return func() { h.setHeld(false) }
+	h.set(&h.held, true)
+	return func() { h.set(&h.held, false) }
 }
 
-func (h *Host) setHeld(held bool) {
+// HoldDialled is Hold for the connections that the host dials. A gateway is then cut off from validators, and not from its callers.
+func (h *Host) HoldDialled() (release func()) {
+	h.set(&h.cut, true)
+	return func() { h.set(&h.cut, false) }
+}
+
+func (h *Host) set(hold *bool, held bool) {
 	h.net.mu.Lock()
 	defer h.net.mu.Unlock()
-	h.held = held
+	*hold = held
 	for c := range h.conns {
 		c.changed.Broadcast()
 		c.peer.changed.Broadcast()

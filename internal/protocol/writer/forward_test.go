@@ -70,6 +70,34 @@ func TestAWriterTakesOverIfForwardingFails(t *testing.T) {
 	}
 }
 
+func TestAHolderIsKeptWhileOnlyTheFleetIsSlow(t *testing.T) {
+	for slow, generation := range map[time.Duration]uint64{8 * time.Second: 1, 15 * time.Second: 2} {
+		w, _, other := startPair(t, ledger.LatestProtocol)
+		results := other.submit(pay(1, 1))
+		for end := w.now.Add(slow); w.now.Before(end); w.run(tick) {
+			w.booked, w.pool = nil, nil // seals go on, and have no bundles
+		}
+		w.await(results)
+		if w.run(5 * time.Second); w.generation() != generation || results[0].Status != Committed {
+			t.Errorf("after %v it is %v, in generation %d", slow, results[0].Status, w.generation())
+		}
+	}
+}
+
+func TestOneLostForwardDeposesNobody(t *testing.T) {
+	w, _, other := startPair(t, ledger.LatestProtocol)
+	lost := false
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if forward, ok := m.(*wire.Forward); ok && !lost {
+			forward.Number, lost = 0, true
+		}
+		return m
+	}
+	if took := w.await(other.submit(pay(1, 1))); !lost || took > time.Second || w.generation() != 1 {
+		t.Errorf("it took %v, and the generation is %d", took, w.generation())
+	}
+}
+
 func TestTheHolderChecksAForwardedCondition(t *testing.T) {
 	w, holder, other := startPair(t, ledger.LatestProtocol)
 	first, second := holder.submit(pay(1, 1)), other.submit(other.payUnless(2, 1))

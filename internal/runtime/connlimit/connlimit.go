@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // List is a server's connections. It is safe for concurrent use.
@@ -16,8 +17,13 @@ type List struct {
 	limit int
 
 	mu     sync.Mutex
-	order  list.List // of net.Conn, the quietest first
+	order  list.List // of stranger, the quietest first
 	places map[net.Conn]*list.Element
+}
+
+type stranger struct {
+	net.Conn
+	came time.Time
 }
 
 // New returns a list that keeps at most limit connections open.
@@ -29,16 +35,28 @@ func (l *List) Note(c net.Conn, state http.ConnState) {
 	defer l.mu.Unlock()
 	switch place := l.places[c]; {
 	case state == http.StateNew:
-		l.places[c] = l.order.PushBack(c)
+		l.places[c] = l.order.PushBack(stranger{c, time.Now()})
 	case state == http.StateClosed:
 		l.remove(c)
 	case place != nil:
 		l.order.MoveToBack(place)
 	}
 	if len(l.places) > l.limit {
-		quietest := l.order.Front().Value.(net.Conn)
+		quietest := l.order.Front().Value.(stranger).Conn
 		l.remove(quietest)
 		go quietest.Close() // TLS may wait to say goodbye
+	}
+}
+
+// AwaitRoom returns once one more connection would close none that has been open for less than grace.
+func (l *List) AwaitRoom(grace time.Duration) {
+	crowded := func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return len(l.places) >= max(l.limit, 1) && time.Since(l.order.Front().Value.(stranger).came) < grace
+	}
+	for crowded() {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -1,11 +1,10 @@
 package connlimit
 
 import (
-	"errors"
+	"context"
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -13,12 +12,8 @@ import (
 const (
 	// Strangers together get so many handshakes in a second, and so many at once.
 	strangersRate, strangersBurst = 100, 512
-	// So many may wait, in all and of one host.
-	maxWaiting, maxWaitingOfHost = 1024, 128
-	maxFriends                   = 4096
+	maxFriends                    = 4096
 )
-
-var errCrowded = errors.New("too many handshakes of strangers are waiting")
 
 // Handshakes rations the TLS handshakes of hosts that have not shown a token. Those hosts take turns, so one that floods delays
 // only itself. It is safe for concurrent use.
@@ -28,11 +23,11 @@ type Handshakes struct {
 	mu      sync.Mutex
 	friends map[netip.Addr]bool
 	lines   map[netip.Addr]*line
-	waiting int
 }
 
 type line struct {
 	turn    chan struct{}
+	freed   chan struct{} // is closed when its host becomes a friend
 	waiting int
 }
 
@@ -55,48 +50,58 @@ func HostOf(end net.Addr) netip.Addr {
 	return Host(address.AddrPort().Addr())
 }
 
-// Befriend frees a host of the ration.
+// Befriend frees a host of the ration, and its handshakes that wait.
 func (h *Handshakes) Befriend(caller net.Addr) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.friends) > maxFriends {
 		clear(h.friends)
 	}
-	h.friends[HostOf(caller)] = true
-}
-
-// Await returns once a caller's handshake may go on.
-func (h *Handshakes) Await(caller net.Addr) error {
 	host := HostOf(caller)
-	l, err := h.join(host)
-	if l == nil {
-		return err
-	}
-	l.turn <- struct{}{}
-	time.Sleep(h.shared.Reserve().Delay())
-	<-l.turn
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.waiting, l.waiting = h.waiting-1, l.waiting-1; l.waiting == 0 {
+	h.friends[host] = true
+	if l := h.lines[host]; l != nil {
+		close(l.freed)
 		delete(h.lines, host)
 	}
-	return nil
+}
+
+// Await returns once a caller's handshake may go on. None is refused, so the caller must bound the connections, and end ctx when it closes one.
+func (h *Handshakes) Await(ctx context.Context, caller net.Addr) error {
+	host := HostOf(caller)
+	l := h.join(host)
+	if l == nil {
+		return nil
+	}
+	defer h.leave(host, l)
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-l.freed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return h.shared.Wait(ctx)
 }
 
 // join returns no line for a friend.
-func (h *Handshakes) join(host netip.Addr) (*line, error) {
+func (h *Handshakes) join(host netip.Addr) *line {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	l := h.lines[host]
-	switch {
-	case h.friends[host]:
-		return nil, nil
-	case h.waiting == maxWaiting, l != nil && (l.waiting == maxWaitingOfHost || h.waiting >= maxWaiting/2):
-		return nil, errCrowded
-	case l == nil:
-		l = &line{turn: make(chan struct{}, 1)}
-		h.lines[host] = l
+	if h.friends[host] {
+		return nil
 	}
-	h.waiting, l.waiting = h.waiting+1, l.waiting+1
-	return l, nil
+	if h.lines[host] == nil {
+		h.lines[host] = &line{turn: make(chan struct{}, 1), freed: make(chan struct{})}
+	}
+	h.lines[host].waiting++
+	return h.lines[host]
+}
+
+func (h *Handshakes) leave(host netip.Addr, l *line) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if l.waiting--; l.waiting == 0 && h.lines[host] == l {
+		delete(h.lines, host)
+	}
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,18 +23,16 @@ const sealSlot = 32 << 10
 type SealFile struct {
 	path    string
 	network canon.Hash
-	log     *slog.Logger
 
-	mu      sync.Mutex
-	last    *proof.Sealed
-	next    int  // the offset of the slot that does not have the highest
-	listed  bool // the file's name is known to be durable
-	failing bool
+	mu     sync.Mutex
+	last   *proof.Sealed
+	next   int  // the offset of the slot that does not have the highest
+	listed bool // the file's name is known to be durable
 }
 
 // OpenSeal reads a seal's file. One that is missing, torn or of another network holds none.
-func OpenSeal(path string, network canon.Hash, log *slog.Logger) (*SealFile, error) {
-	f := &SealFile{path: path, network: network, log: log}
+func OpenSeal(path string, network canon.Hash) (*SealFile, error) {
+	f := &SealFile{path: path, network: network}
 	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -76,21 +74,25 @@ func (f *SealFile) LastSeal() *proof.Sealed {
 	return f.last
 }
 
-// KeepSeal writes a verified seal, unless the file has a higher one.
-func (f *SealFile) KeepSeal(s *proof.Sealed) {
+// KeepSeal writes a verified seal, unless the file has a higher one. After an error nothing may be answered from it.
+func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.last != nil && s.Header.Height <= f.last.Header.Height {
-		return
+		return nil
 	}
-	f.last = s
-	err := f.write(f.record(s))
-	if err != nil && !f.failing {
-		f.log.Warn("the last seal cannot be saved, so after a crash a second log might pass unnoticed", "error", err)
+	record := f.record(s)
+	err := f.write(record)
+	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < 3; tries++ { // its folder has been deleted, or is being
+		if err = durable.MkdirAll(filepath.Dir(f.path), 0o700); err == nil {
+			err = f.write(record)
+		}
 	}
-	if f.failing, f.listed = err != nil, err == nil; err == nil {
-		f.next = sealSlot - f.next
+	if f.listed = err == nil; err != nil {
+		return fmt.Errorf("saving the last seal: %w", err)
 	}
+	f.last, f.next = s, sealSlot-f.next
+	return nil
 }
 
 // write opens the file each time, so that it comes back if it is deleted.

@@ -1,7 +1,6 @@
 package logcache
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,11 +13,13 @@ import (
 
 func TestAKeptSealIsOnTheDisk(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "seal")
-	f, err := OpenSeal(path, canon.Hash{}, slog.Default())
+	f, err := OpenSeal(path, canon.Hash{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.KeepSeal(&testnet.New(testnet.Shape{}).Sealer().Seal().Sealed)
+	if err := f.KeepSeal(&testnet.New(testnet.Shape{}).Sealer().Seal().Sealed); err != nil {
+		t.Fatal(err)
+	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		t.Fatal(err)

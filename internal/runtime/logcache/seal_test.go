@@ -2,7 +2,7 @@ package logcache
 
 import (
 	"bytes"
-	"log/slog"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,7 +14,7 @@ import (
 func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
 	fleet, path := testnet.New(testnet.Shape{}).Sealer(), filepath.Join(t.TempDir(), "seal")
 	open := func(network byte) *SealFile {
-		f, err := OpenSeal(path, canon.Hash{network}, slog.Default())
+		f, err := OpenSeal(path, canon.Hash{network})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -22,9 +22,9 @@ func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
 	}
 	long := &fleet.Seal(fleet.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 1))).Sealed
 	short := &fleet.Seal().Sealed
-	open(1).KeepSeal(long)
-	open(1).KeepSeal(short)
-	open(1).KeepSeal(long)
+	if err := errors.Join(open(1).KeepSeal(long), open(1).KeepSeal(short), open(1).KeepSeal(long)); err != nil {
+		t.Fatal(err)
+	}
 	if last := open(1).LastSeal(); last == nil || last.Header != short.Header || open(2).LastSeal() != nil {
 		t.Fatalf("it has %v, and for another network %v", last, open(2).LastSeal())
 	}
@@ -46,7 +46,22 @@ func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
 	if err := os.Remove(path); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := OpenSeal(filepath.Dir(path), canon.Hash{1}, slog.Default()); err == nil {
+	if _, err := OpenSeal(filepath.Dir(path), canon.Hash{1}); err == nil {
 		t.Error("a failed read passes for no seal")
+	}
+}
+
+func TestASealIsSavedOrItsFailureIsTold(t *testing.T) {
+	fleet, path := testnet.New(testnet.Shape{}).Sealer(), filepath.Join(t.TempDir(), "deleted", "seal")
+	f, err := OpenSeal(path, canon.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := &fleet.Seal().Sealed
+	if err := errors.Join(f.KeepSeal(first), os.Remove(path), os.Mkdir(path, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.KeepSeal(&fleet.Seal().Sealed); err == nil || f.LastSeal() != first {
+		t.Errorf("a write that cannot be made gives %v", err)
 	}
 }

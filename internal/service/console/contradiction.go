@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
@@ -149,7 +151,9 @@ func (r *reader) note(s *proof.Sealed) {
 	}
 	if !r.lost && s.Header.Height > r.last.Height {
 		if r.last = s.Header; r.seals != nil {
-			r.seals.KeepSeal(s)
+			if err := r.seals.KeepSeal(s); err != nil {
+				r.unsaved(err)
+			}
 		}
 	}
 }
@@ -159,8 +163,12 @@ func (c *Console) sealFile() string { return c.config.RosterFile + ".seal" }
 
 // recall takes up the header that an earlier run believed last.
 func (c *Console) recall() (err error) {
-	if c.reader.seals, err = logcache.OpenSeal(c.sealFile(), c.founding.Network, c.config.Logger); err != nil {
+	if c.reader.seals, err = logcache.OpenSeal(c.sealFile(), c.founding.Network); err != nil {
 		return err
+	}
+	reminders := rate.Sometimes{Interval: time.Minute}
+	c.reader.unsaved = func(err error) {
+		reminders.Do(func() { c.config.Logger.Warn("after a crash, a second log might pass unnoticed", "error", err) })
 	}
 	if last := c.reader.seals.LastSeal(); last != nil {
 		c.reader.last = last.Header

@@ -42,11 +42,12 @@ type reader struct {
 	waiting  sync.Map // request number → chan answer
 	routes   sync.Map // has each routesCall, since Routes carry no number
 
-	mu    sync.Mutex
-	trust proof.Trust
-	seals *logcache.SealFile // keeps last for the next start; nil without a roster file
-	last  proof.Header       // the highest that has been believed
-	lost  bool               // another that was believed contradicts it
+	mu      sync.Mutex
+	trust   proof.Trust
+	seals   *logcache.SealFile // keeps last for the next start; nil without a roster file
+	unsaved func(error)        // is told if that fails
+	last    proof.Header       // the highest that has been believed
+	lost    bool               // another that was believed contradicts it
 }
 
 type answer struct {

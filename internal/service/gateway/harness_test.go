@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -88,10 +89,10 @@ func submit(t testing.TB, c *api.Caller, path string, request any) []api.Result 
 		must(t, err)
 		body = string(data)
 	}
-	response, text := send(t, c, "POST", path+"?wait=2m", strings.NewReader(body))
 	var answer api.Results
-	if response.StatusCode != http.StatusOK || json.Unmarshal(text, &answer) != nil {
-		t.Fatalf("%s: %s %s", path, response.Status, text)
+	alone := api.Caller{URL: c.URL, Token: c.Token, HTTP: c.HTTP}
+	if err := alone.Post(t.Context(), path+"?wait=2m", jsontext.Value(body), &answer); err != nil {
+		t.Fatalf("%s: %v", path, err)
 	}
 	return answer.Results
 }

@@ -67,7 +67,7 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 	if err := f.begin(ctx, c, wait); err != nil {
 		return err
 	}
-	r := &run{File: f, caller: c, patience: newPatience(c, wait), window: firstWindow}
+	r := &run{File: f, caller: c, patience: newPatience(c, wait), window: firstWindow, longestPause: wait}
 	if f.timeLimit != 0 {
 		return r.payInWaves(ctx)
 	}

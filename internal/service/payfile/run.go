@@ -17,7 +17,7 @@ import (
 
 const (
 	requestsAtOnce = 16
-	retryAfter     = 100 * time.Millisecond
+	leastPause     = 100 * time.Millisecond
 	// askFor is the wait of one request. One that takes much longer has spent its time on the way.
 	askFor = 10 * time.Second
 	// firstWindow is few enough rows for a link of 200 kbit/s.
@@ -56,19 +56,14 @@ func lasting(err error) bool {
 	return refused && !problem.Passing() && problem.Status != http.StatusInternalServerError && problem.Code != api.BodyTimeout
 }
 
-func pause(ctx context.Context) {
-	select {
-	case <-time.After(retryAfter):
-	case <-ctx.Done():
-	}
-}
-
 // persist repeats a call that submits nothing.
 func persist(ctx context.Context, c *api.Caller, wait time.Duration, call func() error) error {
-	for p := newPatience(c, wait); ; pause(ctx) {
-		if err := call(); err == nil || lasting(err) || ctx.Err() != nil || p.spent() {
+	for p := newPatience(c, wait); ; {
+		err := call()
+		if err == nil || lasting(err) || ctx.Err() != nil || p.spent() || api.RetryAfter(err) > wait {
 			return err
 		}
+		api.Pause(ctx, err, leastPause)
 	}
 }
 
@@ -84,6 +79,8 @@ type run struct {
 	patience *patience
 	window   int // the most rows that may be under way, since they share one link
 	underWay int
+
+	longestPause time.Duration // a longer Retry-After ends the run
 }
 
 // span is the rows from start until end.
@@ -151,8 +148,8 @@ func (r *run) try(ctx context.Context, a attempt, send sender, wait time.Duratio
 			row.Status = api.Pending
 		}
 	}
-	if a.open {
-		pause(ctx)
+	if a.open && api.RetryAfter(a.err) <= r.longestPause {
+		api.Pause(ctx, a.err, leastPause)
 	}
 	return a
 }
@@ -180,7 +177,7 @@ func (r *run) judge(ctx context.Context, a attempt) error {
 		return nil
 	case lasting(a.err):
 		return fmt.Errorf("the gateway refuses the rows from line %d on: %w", r.Rows[a.start].Line, a.err)
-	case r.patience.spent():
+	case r.patience.spent() || api.RetryAfter(a.err) > r.longestPause:
 		return cmp.Or(a.err, fmt.Errorf("no result has come for %v", r.patience.wait))
 	}
 	return ctx.Err()

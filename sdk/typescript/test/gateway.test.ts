@@ -13,6 +13,9 @@ type Reply = (response: ServerResponse) => void;
 async function serve(t: TestContext, ...replies: Reply[]) {
   const requests: { url: URL; body: string; at: number }[] = [];
   const server = createServer(async (request, response) => {
+    if (request.url === "/healthz") {
+      return void response.end(); // so only a call's own time runs out
+    }
     const reply = replies[Math.min(requests.length, replies.length - 1)]!;
     requests.push({ url: new URL(request.url!, url), body: await text(request), at: performance.now() });
     reply(response);
@@ -137,6 +140,65 @@ test("a busy gateway is kept, and its Retry-After is obeyed", async (t) => {
   await busy.connect({ url: [busy.url, standby.url] }).pay(transfer("1"));
   assert.ok(busy.requests[1]!.at - busy.requests[0]!.at >= 1000);
   assert.equal(standby.requests.length, 0);
+});
+
+test("a gateway is kept if its proxy is busy", async (t) => {
+  const busy = await serve(t, json({}, 429, { "Retry-After": "1" }), results(committed("1", 7)));
+  const standby = await serve(t, hangUp);
+  await busy.connect({ url: [busy.url, standby.url] }).pay(transfer("1"));
+  assert.ok(busy.requests[1]!.at - busy.requests[0]!.at >= 1000);
+  assert.equal(standby.requests.length, 0);
+});
+
+/** Pays in simulated time through two gateways, each of which answers a path after so many milliseconds. */
+async function payInTime(t: TestContext, delayOf: (url: URL) => number, refusal?: Response) {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const payments: string[] = [];
+  const fetch: typeof globalThis.fetch = async (input, init) => {
+    const url = input as URL;
+    if (url.pathname === "/v1/transfers" && payments.push(url.host) === 1 && refusal) {
+      return refusal;
+    }
+    await new Promise((resolve, reject) => {
+      setTimeout(resolve, delayOf(url));
+      init!.signal!.addEventListener("abort", () => reject(init!.signal!.reason));
+    });
+    return Response.json({ results: [committed("1", 7)] });
+  };
+  let paid = false;
+  const gateway = new Gateway({ url: ["https://first", "https://standby"], token: "token", fetch });
+  const call = gateway.pay(transfer("1")).finally(() => (paid = true));
+  while (!paid) {
+    now += 10;
+    t.mock.timers.tick(10);
+    await new Promise(setImmediate);
+  }
+  await call;
+  return { took: now, payments };
+}
+
+test("a frozen gateway is left within two seconds", async (t) => {
+  const { took, payments } = await payInTime(t, (url) => (url.host === "first" ? 3_600_000 : 10));
+  assert.deepEqual(payments, ["first", "standby"]);
+  assert.ok(took < 2200, `it took ${took} ms`);
+});
+
+test("a gateway is kept while the log is slow", async (t) => {
+  const { payments } = await payInTime(t, (url) => (url.pathname === "/v1/transfers" ? 9000 : 10));
+  assert.deepEqual(payments, ["first"]);
+});
+
+test("a gateway is kept while the link to both is congested", async (t) => {
+  assert.deepEqual((await payInTime(t, () => 9000)).payments, ["first"]);
+});
+
+test("a standby is asked without waiting for the Retry-After of the gateway before it", async (t) => {
+  const refusal = new Response(null, { status: 503, headers: { "Retry-After": "8" } });
+  const { took, payments } = await payInTime(t, () => 10, refusal);
+  assert.deepEqual(payments, ["first", "standby"]);
+  assert.ok(took < 1000, `it took ${took} ms`);
 });
 
 for (const date of ["Sun, 06 Nov 1994 08:49:38 GMT", "Sunday, 06-Nov-94 08:49:38 GMT", "Sun Nov  6 08:49:38 1994"]) {

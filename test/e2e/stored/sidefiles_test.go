@@ -124,7 +124,7 @@ func TestStoredSideFilesAreUnderstood(t *testing.T) {
 		founding := ledger.NewRoster(genesis)
 		checkMarks(t, dir, founding)
 		for _, file := range []string{filepath.Join(dir.GatewayData(0), "keys", "seal"), dir.AuditorKey() + ".roster.seal"} {
-			if seal, err := logcache.OpenSeal(file, founding.Network, quiet); err != nil || seal.LastSeal() == nil {
+			if seal, err := logcache.OpenSeal(file, founding.Network); err != nil || seal.LastSeal() == nil {
 				t.Errorf("%s gives no seal: %v", file, err)
 			}
 		}

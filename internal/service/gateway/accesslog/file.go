@@ -18,11 +18,13 @@ import (
 )
 
 const (
-	maxQueued     = 32 << 20        // bytes in each queue; beyond that, answers' lines are lost, or submissions refused
-	answersAtOnce = 128 << 10       // bytes, so that a submission never waits behind more
-	patience      = 5 * time.Second // for a write that hangs
-	reopenEvery   = time.Second     // so that a rotation needs no signal
+	maxQueued     = 32 << 20    // bytes in each queue; beyond that, answers' lines are lost, or submissions refused
+	answersAtOnce = 128 << 10   // bytes, so that a submission never waits behind more
+	reopenEvery   = time.Second // so that a rotation needs no signal
 	remindEvery   = 30 * time.Second
+
+	// A write hangs after diskPatience, which leaves a standby its time. The reader of a pipe may well be slower.
+	diskPatience, pipePatience = 1800 * time.Millisecond, 5 * time.Second
 
 	// Lines of requests with no token are few, or anyone could fill the disk, and so stop payments.
 	strangersPerSecond, strangersAtOnce = 1, 1000
@@ -33,6 +35,7 @@ type File struct {
 	path      string
 	log       *slog.Logger
 	sync      func(*os.File) error
+	patience  time.Duration
 	strangers *rate.Limiter
 	reminders rate.Sometimes
 	lost      atomic.Uint64
@@ -65,6 +68,9 @@ func Open(path string, log *slog.Logger) (*File, error) {
 	}
 	if err := f.open(); err != nil {
 		return nil, err
+	}
+	if f.patience = pipePatience; f.regular {
+		f.patience = diskPatience
 	}
 	go f.run()
 	return f, nil
@@ -135,7 +141,7 @@ func (f *File) await(b *batch) bool {
 	select {
 	case <-b.done:
 		return b.err == nil
-	case <-time.After(patience):
+	case <-time.After(f.patience):
 		f.complain("a write hangs")
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/certificate"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/connlimit"
@@ -25,6 +26,10 @@ import (
 const (
 	maxConnections = 1 << 16 // or fewer, by the limit on descriptors
 	maxStrangers   = 4096    // connections that have shown no token; beyond this one, the quietest is closed
+
+	// A gateway that starts gets all of its callers' connections at once, and they are strangers until they are read. So for rushLasts
+	// each gets rushGrace to show a token, and later ones wait to be accepted. After that a stranger could use it to keep callers waiting.
+	rushLasts, rushGrace = 10 * time.Second, 2 * time.Second
 )
 
 // ConnectionLimit leaves descriptors for the data folder, the token file and the validators.
@@ -48,6 +53,7 @@ type caller struct {
 type visit struct {
 	*caller
 	cancel context.CancelFunc // of its request; nil between requests
+	stay   *stay              // likewise
 }
 
 // Gate is safe for concurrent use.
@@ -57,6 +63,7 @@ type Gate struct {
 	strangers   *connlimit.List
 	handshakes  *connlimit.Handshakes
 	findHold    HoldFinder
+	opened      time.Time
 	noteBehind  func(*api.Problem) *api.Problem
 	authorities *certificate.Authorities // nil unless callers need certificates
 
@@ -69,7 +76,7 @@ type Gate struct {
 func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Problem) *Gate {
 	strangers := min(maxStrangers, limit/4)
 	return &Gate{
-		tokens: set, strangers: connlimit.New(strangers), handshakes: connlimit.NewHandshakes(), noteBehind: noteBehind,
+		tokens: set, strangers: connlimit.New(strangers), handshakes: connlimit.NewHandshakes(), noteBehind: noteBehind, opened: time.Now(),
 		// One place stays empty, since a stranger's connection is closed only once another has been accepted.
 		pool:    NewPool(defaultLimits(limit - strangers - 1)),
 		byToken: map[[sha256.Size]byte]*caller{}, visits: map[net.Conn]*visit{},
@@ -78,6 +85,9 @@ func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Prob
 
 // Note is for http.Server.ConnState.
 func (g *Gate) Note(c net.Conn, state http.ConnState) {
+	if state == http.StateNew && time.Since(g.opened) < rushLasts {
+		g.strangers.AwaitRoom(rushGrace)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if state == http.StateNew {
@@ -89,10 +99,10 @@ func (g *Gate) Note(c net.Conn, state http.ConnState) {
 	g.strangers.Note(c, state)
 }
 
-// Ration makes strangers wait their turn for the costly part of a TLS handshake.
+// Ration makes strangers wait their turn for the costly part of a TLS handshake. The listener must be one of Watch.
 func (g *Gate) Ration(settings *tls.Config) {
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, g.handshakes.Await(hello.Conn.RemoteAddr())
+		return nil, g.handshakes.Await(watchedUnder(hello.Conn).open, hello.Conn.RemoteAddr())
 	}
 }
 
@@ -141,7 +151,7 @@ func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFu
 	defer g.leave(r.Context().Value(connKey{}).(net.Conn), v)
 	asked := r
 	ctx = context.WithValue(ctx, authorizerKey{}, authorizer(func(scope tokens.Scope) *api.Problem { return g.Authorize(asked, scope) }))
-	ctx = context.WithValue(ctx, pagesKey{}, &pages{of: v.Share})
+	ctx = context.WithValue(ctx, stayKey{}, v.stay)
 	defer DropPage(ctx)
 	submits := r.Method == http.MethodPost && !slices.Contains(api.ListPaths, r.URL.Path)
 	ctx = call.Begin(v.charge(ctx, submits))
@@ -172,6 +182,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 	c := r.Context().Value(connKey{}).(net.Conn)
 	if v := g.visits[c]; v == nil || v.caller != who {
 		if p := who.Take(Connections, 1); p != nil {
+			p.RetryAfter = who.brake.retryAfter()
 			return nil, grant.Name, p
 		}
 		g.disown(c)
@@ -179,7 +190,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 		g.handshakes.Befriend(c.RemoteAddr())
 		g.visits[c] = &visit{caller: who}
 	}
-	g.visits[c].cancel = cancel
+	g.visits[c].cancel, g.visits[c].stay = cancel, &stay{of: who.Share}
 	return g.visits[c], grant.Name, nil
 }
 
@@ -187,7 +198,7 @@ func (g *Gate) admit(r *http.Request, cancel context.CancelFunc) (_ *visit, toke
 // another request on a connection that is about to close.
 func (g *Gate) leave(c net.Conn, v *visit) {
 	g.mu.Lock()
-	v.cancel = nil
+	v.cancel, v.stay = nil, nil
 	cut := g.visits[c] != v
 	g.mu.Unlock()
 	if cut {
@@ -199,10 +210,11 @@ func (g *Gate) leave(c net.Conn, v *visit) {
 func (g *Gate) Using(what Resource, w http.ResponseWriter, r *http.Request, serve func()) {
 	share := ShareOf(r)
 	if p := share.Take(what, 1); p != nil {
-		call.Refuse(w, g.noteBehind(p))
+		call.Refuse(w, g.noteBehind(Refusing(r.Context(), p)))
 		return
 	}
 	defer share.GiveBack(what, 1)
+	stayOf(r.Context()).hold(what)
 	serve()
 }
 

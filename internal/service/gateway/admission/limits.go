@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -22,21 +23,25 @@ const (
 	Reads                 // of the client
 	Streams               // of events
 	Uploads               // bodies that are being read
+	Decoders              // of those
 	BodyBytes             // of large bodies, until they are answered
 	MessageBytes          // of ISO 20022, until they are answered
 	QueuedBytes           // of those that were answered in a stall, until they are submitted
 	DrainedBytes          // of those, while they are being submitted
 	Parsers               // of those messages
 	SmallParsers          // of those of them that are small
-	Lines                 // of pages that are being made or sent
+	Lines                 // of large pages that are being made or sent
+	FewLines              // of small ones
 	Receipts              // that validators are being asked for
 	resources
 )
 
 var resourceNames = [resources]string{
-	"connections", "reads", "streams", "bodies that are still arriving", "bytes of large requests", "bytes of messages that await answers",
+	"connections", "reads", "streams", "bodies that are still arriving", "bodies that are being parsed",
+	"bytes of large requests", "bytes of messages that await answers",
 	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read",
-	"small messages that are being read", "lines of pages that are being made or sent", "receipts",
+	"small messages that are being read", "lines of pages that are being made or sent", "lines of small pages that are being made or sent",
+	"receipts",
 }
 
 // Limit bounds one resource. A field that is zero sets no bound.
@@ -55,6 +60,7 @@ func defaultLimits(connections int) Limits {
 		Reads:        {All: 4096}, // as many as the client takes
 		Streams:      {All: 512},
 		Uploads:      {Each: 128},
+		Decoders:     {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		BodyBytes:    {Each: 3 * api.MaxBody, All: 6 * api.MaxBody},
 		MessageBytes: {Each: 64 << 20},
 		QueuedBytes:  {Each: 64 << 20},
@@ -62,6 +68,7 @@ func defaultLimits(connections int) Limits {
 		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		SmallParsers: {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		Lines:        {Each: 2 * LargestPage},
+		FewLines:     {Each: 2 * LargestPage},
 		Receipts:     {Each: 64},
 	}
 }
@@ -90,6 +97,10 @@ type Share struct {
 	room [resources]*semaphore.Weighted // under Limit.Each
 	held [resources]int64               // guarded by pool.mu
 
+	brake   brake
+	waiting [resources]atomic.Int32 // requests in Await
+	refused atomic.Uint32           // a bit for each Resource, since the last call of lacked
+
 	// The client counts these two, since only it knows when a receipt is asked for or an entry is answered.
 	receipts client.ReceiptLine
 	backlog  client.Backlog
@@ -114,8 +125,12 @@ func (s *Share) Take(what Resource, n int64) *api.Problem {
 
 // Await is Take, but waits until ctx ends for the token's other requests to make room. Free room is taken even after that.
 func (s *Share) Await(ctx context.Context, what Resource, n int64) *api.Problem {
-	if !s.room[what].TryAcquire(n) && s.room[what].Acquire(ctx, n) != nil {
-		return s.refusal(what)
+	if !s.room[what].TryAcquire(n) {
+		s.waiting[what].Add(1)
+		defer s.waiting[what].Add(-1)
+		if s.room[what].Acquire(ctx, n) != nil {
+			return s.refusal(what)
+		}
 	}
 	return s.draw(what, n)
 }
@@ -142,7 +157,19 @@ func (s *Share) GiveBack(what Resource, n int64) {
 	s.room[what].Release(n)
 }
 
+// lacked returns a bit for each resource that a request waits for, or has been refused since the last call.
+func (s *Share) lacked() uint32 {
+	bits := s.refused.Swap(0)
+	for what := range s.waiting {
+		if s.waiting[what].Load() > 0 {
+			bits |= 1 << what
+		}
+	}
+	return bits
+}
+
 func (s *Share) refusal(what Resource) *api.Problem {
+	s.refused.Or(1 << what)
 	return api.Problemf(api.Overloaded, "the token %s has its share of %s; send this again shortly, or have fewer requests open at once",
 		s.name, resourceNames[what])
 }

@@ -5,17 +5,10 @@ import "context"
 const (
 	// LargestPage is the most lines that a page can have.
 	LargestPage = 10_000
+	// smallPage is the size up to which a page never waits behind large ones. No call's default is more.
+	smallPage = 1000
 	// smallestPage is the least that a page counts for, since its search costs something too.
 	smallestPage = 250
-)
-
-// pages is the room for lines that one request has taken. Its context has it under pagesKey.
-type (
-	pages struct {
-		of    *Share
-		lines int64
-	}
-	pagesKey struct{}
 )
 
 // AwaitPage waits until a request's token has room for a page of so many lines, and keeps that until the answer has been sent.
@@ -23,18 +16,23 @@ type (
 // Call it after any wait for the log. A second call replaces the first.
 func AwaitPage(ctx context.Context, lines int) error {
 	DropPage(ctx)
-	room, wanted := ctx.Value(pagesKey{}).(*pages), int64(max(lines, smallestPage))
-	if p := room.of.Await(ctx, Lines, wanted); p != nil {
+	s, what, wanted := stayOf(ctx), Lines, int64(max(lines, smallestPage))
+	if lines <= smallPage {
+		what = FewLines
+	}
+	if p := s.of.Await(ctx, what, wanted); p != nil {
 		return p
 	}
-	room.lines = wanted
+	s.page, s.lines = what, wanted
+	s.hold(what)
 	return nil
 }
 
 // DropPage gives back any room that AwaitPage has taken.
 func DropPage(ctx context.Context) {
-	if room := ctx.Value(pagesKey{}).(*pages); room.lines > 0 {
-		room.of.GiveBack(Lines, room.lines)
-		room.lines = 0
+	if s := stayOf(ctx); s.lines > 0 {
+		s.release(s.page)
+		s.of.GiveBack(s.page, s.lines)
+		s.lines = 0
 	}
 }

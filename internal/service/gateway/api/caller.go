@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +26,13 @@ import (
 // gateway got the request, so send the same keys again.
 type Caller struct {
 	URL string
-	// Standbys take the same token. Calls stay with one gateway until it is down, or says that it is not current.
+	// Standbys take the same token. Calls stay with one gateway until it is down or silent, or says that it is not current.
 	Standbys []string
 	Token    string
 	HTTP     *http.Client // nil means http.DefaultClient
 
-	current atomic.Int64 // the place, among the URLs, of the gateway that answered last
+	current  atomic.Int64 // the place, among the URLs, of the gateway that answered last
+	silences sync.Map     // by URL
 }
 
 const (
@@ -60,6 +62,24 @@ func (c *Caller) Post(ctx context.Context, path string, request, answer any) err
 // Exchange sends XML to a path, or fetches the path if request is nil. It returns the answer as it is, and the
 // path of its next page if it has one.
 func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (answer []byte, next string, err error) {
+	var usual time.Duration
+	if request != nil {
+		usual = LongestHold
+	}
+	last, err := outlast(ctx, path, usual, func(path string) (reply, bool, error) {
+		r, err := c.exchange(ctx, path, request)
+		return r, r.behind, err
+	})
+	return last.text, last.next, err
+}
+
+type reply struct {
+	text   []byte
+	next   string
+	behind bool
+}
+
+func (c *Caller) exchange(ctx context.Context, path string, request []byte) (answer reply, err error) {
 	method := http.MethodGet
 	if request != nil {
 		method = http.MethodPost
@@ -74,15 +94,15 @@ func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (ans
 		if err != nil {
 			return err
 		}
-		if answer, next = text, NextPage(path, response.Header); response.Header.Get("Tidewater-Behind") == "true" {
+		if answer = (reply{text, NextPage(path, response.Header), response.Header.Get("Tidewater-Behind") == "true"}); answer.behind {
 			return errBehind
 		}
 		return nil
 	})
-	if answer != nil { // at worst a pending status, which no other gateway bettered
+	if answer.text != nil { // at worst a pending status, which no other gateway bettered
 		err = nil
 	}
-	return answer, next, err
+	return answer, err
 }
 
 // readWhole returns a body of XML or JSON, unless it is cut off. A proxy that asks in HTTP/1.0 cannot tell a gateway's death from an answer's end.
@@ -179,9 +199,10 @@ func (c *Caller) TransferWith(ctx context.Context, receipts ReceiptForm, transfe
 // sign of life from any since the first of them did. A connection that has brought events is always followed by another.
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
 	urls := c.urls()
-	for turn, broken, pause := 0, 0, firstPause; ; turn, pause = turn+1, min(2*pause, longestPause) {
+	notBefore := make([]time.Time, len(urls))
+	for turn, broken, pause := 0, 0, firstPause; ; pause = min(2*pause, longestPause) {
 		from := after
-		err := c.stream(ctx, urls[turn%len(urls)], after, func() { broken = 0 }, func(e Event) bool {
+		err := c.stream(ctx, urls[turn], after, func() { broken = 0 }, func(e Event) bool {
 			after, pause = e.Position, firstPause
 			return visit(e)
 		})
@@ -189,14 +210,15 @@ func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) boo
 			broken = -1
 		}
 		var problem *Problem
-		if errors.Is(err, errBehind) || errors.As(err, &problem) && problem.Passing() && problem.Code != WrongKey {
+		if errors.Is(err, errBehind) || isBusy(err) || errors.As(err, &problem) && problem.Passing() && problem.Code != WrongKey {
 			broken = 0
 		} else if broken++; !isGatewaysFault(err) || broken == len(urls) {
 			return err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if notBefore[turn] = time.Now().Add(RetryAfter(err)); !isBusy(err) {
+			turn = (turn + 1) % len(urls)
+		}
+		if Pause(ctx, nil, max(pause, time.Until(notBefore[turn]))); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -232,7 +254,10 @@ func (c *Caller) stream(ctx context.Context, url string, after uint64, alive fun
 }
 
 func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
-	return c.inTurn(ctx, method, func(url string) error { return c.fetch(ctx, method, url, path, request, answer) })
+	_, err := outlast(ctx, path, 0, func(path string) (any, bool, error) {
+		return nil, false, c.inTurn(ctx, method, func(url string) error { return c.fetch(ctx, method, url, path, request, answer) })
+	})
+	return err
 }
 
 // fetch fills answer from one gateway.
@@ -252,14 +277,8 @@ func (c *Caller) fetch(ctx context.Context, method, url, path string, request []
 	return json.Unmarshal(text, answer)
 }
 
-// errTooLarge is a proxy's refusal of a body.
-var errTooLarge = errors.New("413 Request Entity Too Large")
-
 // IsTooLarge reports whether a gateway, or a proxy before it, has refused a request for its size.
-func IsTooLarge(err error) bool {
-	problem, refused := errors.AsType[*Problem](err)
-	return refused && problem.Code == TooLarge || errors.Is(err, errTooLarge)
-}
+func IsTooLarge(err error) bool { return hasStatus(err, http.StatusRequestEntityTooLarge) }
 
 const jsonType = "application/json"
 
@@ -271,7 +290,7 @@ func refusesForms(err error) bool {
 	if problem, refused := errors.AsType[*Problem](err); refused {
 		return problem.Code == WrongMethod
 	}
-	return err != nil && !errors.As(err, new(*url.Error))
+	return err != nil && !errors.As(err, new(*url.Error)) && !hasStatus(err, http.StatusTooManyRequests)
 }
 
 // longestQuery passes any usual proxy.
@@ -296,7 +315,7 @@ func (c *Caller) ask(ctx context.Context, method, url, path, mediaType string, b
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", mediaType)
-	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	response, err := c.do(url, request)
 	if err != nil {
 		return nil, err
 	}
@@ -306,10 +325,8 @@ func (c *Caller) ask(ctx context.Context, method, url, path, mediaType string, b
 	defer response.Body.Close()
 	var problem Problem
 	if json.UnmarshalRead(response.Body, &problem) != nil || problem.Code == "" {
-		if response.StatusCode == http.StatusRequestEntityTooLarge {
-			return nil, fmt.Errorf("%s %s: %w", method, request.URL, errTooLarge)
-		}
-		return nil, fmt.Errorf("%s %s: %s", method, request.URL, response.Status)
+		return nil, &statusError{fmt.Sprintf("%s %s: %s", method, request.URL, response.Status), response.StatusCode, retryAfterIn(response.Header)}
 	}
+	problem.RetryAfter = retryAfterIn(response.Header)
 	return nil, &problem
 }

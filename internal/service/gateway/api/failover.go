@@ -25,7 +25,13 @@ func (c *Caller) Gateway() string { return c.urls()[c.current.Load()] }
 // isGatewaysFault reports whether another gateway might do better. One that is only busy is kept, since a standby would depose it.
 func isGatewaysFault(err error) bool {
 	var problem *Problem
-	return err != nil && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind || isHorizons(err))
+	return err != nil && !isBusy(err) && (!errors.As(err, &problem) || problem.Status >= http.StatusInternalServerError || problem.Behind || isHorizons(err))
+}
+
+// isBusy reports whether a gateway that is current, or a proxy before it, has answered 429.
+func isBusy(err error) bool {
+	problem, refused := errors.AsType[*Problem](err)
+	return hasStatus(err, http.StatusTooManyRequests) && (!refused || !problem.Behind)
 }
 
 // isHorizons reports whether a refusal rests on the gateway's horizon, which another need not have.
@@ -73,7 +79,7 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 		return err
 	}
 	// A refusal would say that nothing was submitted, but speaks only for its own gateway.
-	return fmt.Errorf("%w; and then %s", doubt, err.Error())
+	return delayed{fmt.Errorf("%w; and then %s", doubt, err.Error()), RetryAfter(err)}
 }
 
 // Submit posts entries. A gateway that has forgotten a key speaks only for itself, and another may yet log a copy that it holds.
@@ -94,6 +100,18 @@ func (c *Caller) submit(ctx context.Context, path string, request any, answer *R
 	if err != nil {
 		return false, err
 	}
+	last, err := outlast(ctx, path, submissionsWait, func(path string) (latest Results, behind bool, err error) {
+		elsewhere, err = c.submitInTurn(ctx, path, body, &latest, arrived, askAll)
+		arrived = elsewhere || err == nil
+		return latest, latest.Behind, err
+	})
+	if err == nil {
+		*answer = last
+	}
+	return elsewhere, err
+}
+
+func (c *Caller) submitInTurn(ctx context.Context, path string, body []byte, answer *Results, arrived, askAll bool) (elsewhere bool, err error) {
 	var said [][]Result // by each gateway that has answered
 	absent := 0
 	err = c.inTurn(ctx, http.MethodPost, func(url string) error {

@@ -3,6 +3,8 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"time"
 )
 
 // Code names a kind of problem. Codes never change their meaning, so programs may branch on them.
@@ -74,7 +76,10 @@ type Problem struct {
 	Code   Code   `json:"code" doc:"A stable name for the kind of problem."`
 	Detail string `json:"detail" doc:"What is wrong, and how to put it right."`
 	Field  string `json:"field,omitempty" doc:"The part of the request at fault, such as transfers[2].amount."`
-	Behind bool   `json:"behind,omitzero" doc:"True with 429 or not_committed if this gateway is not current, so that waiting may not help. Send the same again to your standby."`
+	Behind bool   `json:"behind,omitzero" doc:"True with 429 or not_committed if this gateway is not current, so that waiting may not help, and with unavailable if it is cut off or its disk stalls. Send the same again to your standby."`
+
+	// RetryAfter is that header. A problem that may pass is sent with at least a second.
+	RetryAfter time.Duration `json:"-"`
 }
 
 // Problemf returns a problem whose detail should say both what is wrong and what to do.
@@ -114,7 +119,7 @@ func (p *Problem) ContentType(string) string { return "application/problem+json"
 func (p *Problem) GetHeaders() http.Header {
 	switch {
 	case p.Passing():
-		return http.Header{"Retry-After": {"1"}}
+		return http.Header{"Retry-After": {strconv.Itoa(max(1, int(p.RetryAfter/time.Second)))}}
 	case p.Code == Unauthenticated:
 		return http.Header{"Www-Authenticate": {"Bearer"}}
 	}

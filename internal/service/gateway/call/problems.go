@@ -50,8 +50,7 @@ func ProblemOf(err error) *api.Problem {
 		return api.Problemf(api.Learning,
 			"part of the gateway's folder is damaged, and is being rebuilt from the log; ask again shortly")
 	case errors.Is(err, client.ErrOverloaded):
-		return api.Problemf(api.Overloaded,
-			"too much is pending, and none of this request was submitted; send it again shortly")
+		return Overloaded()
 	case errors.Is(err, client.ErrSwitchNeeded):
 		return api.Problemf(api.SwitchNeeded, "%v; none of this request was submitted, so send it again after that", err)
 	case errors.Is(err, client.ErrForeignAccount):
@@ -94,6 +93,11 @@ func horizonProblem(err error) *api.Problem {
 // Learning is the refusal of a gateway that has not read enough of the log to answer.
 func Learning() *api.Problem {
 	return api.Problemf(api.Learning, "the gateway is still reading the log, and cannot tell yet; ask again shortly")
+}
+
+// Overloaded is the refusal of a gateway that has too many unanswered entries.
+func Overloaded() *api.Problem {
+	return api.Problemf(api.Overloaded, "too much is pending, and none of this request was submitted; send it again shortly")
 }
 
 // TooLarge is the refusal of a body beyond api.MaxBody.

@@ -52,6 +52,9 @@ func (c *headConn) Read(data []byte) (int, error) {
 	return n, err
 }
 
+// NetConn returns the connection below.
+func (c *headConn) NetConn() net.Conn { return c.Conn }
+
 // PeerCertificates is for the gate, from which this connection hides its TLS.
 func (c *headConn) PeerCertificates() []*x509.Certificate {
 	if secure, is := c.Conn.(*tls.Conn); is {

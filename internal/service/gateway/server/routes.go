@@ -15,12 +15,14 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/accesslog"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/admission"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/events"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/forms"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 )
 
 // leastRead is the time that a read gets however short its wait, since even what the gateway knows takes a moment to tell.
@@ -78,7 +80,7 @@ func (s *Server) routes(r router) {
 	post[api.Permits](administer, "/v1/permits", "permit",
 		"Let one payment out of an account that you have frozen or embargoed", s.Payments.Submitter(forms.Permits))
 	post[api.Closures](administer, "/v1/closures", "closeAccounts", "Close empty accounts for good", s.Payments.Submitter(forms.Closures))
-	post[api.Rotation](administer, "/v1/rotations", "rotateKey",
+	post[api.Rotation](administer, rotationsPath, "rotateKey",
 		"Replace the processor's long-term key with a fresh one", s.Rotation.Rotate)
 	post[api.Revocation](administer, api.RevocationsPath, "revokeToken",
 		"Revoke a token at all of your gateways, from a position in the log", s.Revocation.Revoke)
@@ -97,7 +99,7 @@ func (s *Server) routes(r router) {
 
 	get(public, "/healthz", "isAlive", "Succeed if the gateway runs", s.Reads.Alive)
 	get(public, "/readyz", "isReady",
-		"Succeed if the gateway is current: it has learnt its keys, and is at most ten seconds behind the log", s.Reads.Ready)
+		"Succeed if the gateway is current: it has learnt its keys, is neither cut off nor held up by its disk, and is at most ten seconds behind the log", s.Reads.Ready)
 }
 
 // router registers a gateway's calls.
@@ -203,7 +205,7 @@ func (a group) protect(op *huma.Operation) {
 			p = cmp.Or(p, a.server.Gate.Authorize(r, scope))
 		}
 		if onlyReads := a.scope == tokens.Read && a.also == nil; p == nil && !onlyReads {
-			p = a.server.View.WrongKey()
+			p = a.server.View.RefusesWork(needOf(op.Path))
 		}
 		if p != nil {
 			call.Refuse(w, p)
@@ -226,9 +228,8 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 				wait = max(wait, leastRead)
 			}
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, wait)
+			ctx, cancel = a.server.View.WhileAble(ctx, wait, needOf(op.Path))
 			defer cancel()
-			defer a.server.View.OnWrongKey(cancel)()
 		}
 		out, err := handle(ctx, in)
 		if err == nil {
@@ -238,8 +239,23 @@ func register[I, O any](a group, op huma.Operation, handle func(context.Context,
 		if p.Status == http.StatusServiceUnavailable { // then waiting may not mend it
 			p = cmp.Or(a.server.View.WrongKey(), p)
 		}
-		return nil, a.server.View.NoteBehind(p)
+		if p.Code == api.Unavailable {
+			p = a.server.View.WhyUnavailable(ctx, p)
+		}
+		return nil, a.server.View.NoteBehind(admission.Refusing(ctx, p))
 	})
+}
+
+const rotationsPath = "/v1/rotations"
+
+func needOf(path string) view.Need {
+	switch path {
+	case rotationsPath: // only this gateway has the next key
+		return view.NeedsKey
+	case messages.Path:
+		return view.NeedsPresent
+	}
+	return view.NeedsLog
 }
 
 // The framework has only globals for these. Its own errors, here, are all about parameters.

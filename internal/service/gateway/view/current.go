@@ -35,7 +35,7 @@ func (v *View) IsLearning() bool {
 	return v.Client.Progress().State == client.Learning || v.History.Rebuilding()
 }
 
-// CheckCurrent returns a problem unless the gateway is current. One with a wrong key is not, since it cannot follow the log.
+// CheckCurrent returns a problem unless the gateway is current. One that is unable is not, since it cannot follow the log.
 func (v *View) CheckCurrent() *api.Problem {
 	if p := v.WrongKey(); p != nil {
 		return p
@@ -43,6 +43,9 @@ func (v *View) CheckCurrent() *api.Problem {
 	lag, known := v.lag()
 	if !known || v.IsLearning() {
 		return call.Learning()
+	}
+	if p := v.Unable(); p != nil {
+		return p
 	}
 	if lag > v.MaxLag() {
 		return api.Problemf(api.Unavailable, "this gateway may be %v behind the log: it is catching up or cut off from the "+
@@ -54,7 +57,9 @@ func (v *View) CheckCurrent() *api.Problem {
 // NoteBehind marks a refusal that would otherwise keep its caller waiting here. A gateway that is cut off fills up and
 // stays full, and never sees its pending keys commit.
 func (v *View) NoteBehind(p *api.Problem) *api.Problem {
-	p.Behind = (p.Code == api.Overloaded || p.Code == api.NotCommitted) && v.CheckCurrent() != nil
+	if p.Code == api.Overloaded || p.Code == api.NotCommitted {
+		p.Behind = v.CheckCurrent() != nil
+	}
 	return p
 }
 

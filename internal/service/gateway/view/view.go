@@ -24,15 +24,17 @@ type View struct {
 	Horizon   time.Duration
 	// KeepUndated says that the horizon spares undated keys.
 	KeepUndated bool
-	Client      *client.Client
-	Writers     *deputy.Clients // Client, and its deputy while that is learning
-	History     *history.Store
-	Logger      *slog.Logger
+	// Standby says that the gateway becomes the writer only for work that it is given.
+	Standby bool
+	Client  *client.Client
+	Writers *deputy.Clients // Client, and its deputy while that is learning
+	History *history.Store
+	Logger  *slog.Logger
 
 	lost        lostHolds
 	keyError    atomic.Pointer[error] // set while validators refuse the key
-	keyGood     keyGood
-	keyAccepted time.Time // only CheckKey uses it
+	ability     ability
+	keyAccepted time.Time // only checkKey uses it
 }
 
 // Least returns the lowest position at which a read may be answered.

@@ -44,7 +44,7 @@ func KeepsUndated(index Index) bool {
 // that the last few blocks have been lost.
 type SealKeeper interface {
 	LastSeal() *proof.Sealed
-	KeepSeal(*proof.Sealed)
+	KeepSeal(*proof.Sealed) error
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.

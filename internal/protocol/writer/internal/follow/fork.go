@@ -59,7 +59,7 @@ func (w *Witness) Keep(s *proof.Sealed, verified bool) {
 	w.seal, w.place = s, chain.PlaceOf(&s.Header)
 	clear(w.shown)
 	if w.keeper != nil {
-		w.keeper.KeepSeal(s)
+		w.env.Stop(w.keeper.KeepSeal(s)) // unless that is nil
 	}
 }
 

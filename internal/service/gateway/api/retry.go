@@ -1,0 +1,74 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// statusError is an answer that no gateway has worded. A proxy may give one after it has passed the request on.
+type statusError struct {
+	text       string
+	status     int
+	retryAfter time.Duration
+}
+
+func (e *statusError) Error() string { return e.text }
+
+// delayed gives an error that has lost its cause the Retry-After of that.
+type delayed struct {
+	error
+	retryAfter time.Duration
+}
+
+func (d delayed) Unwrap() error { return d.error }
+
+// hasStatus reports whether a gateway, or a proxy before it, has answered so.
+func hasStatus(err error, status int) bool {
+	problem, refused := errors.AsType[*Problem](err)
+	plain, answered := errors.AsType[*statusError](err)
+	return refused && problem.Status == status || answered && plain.status == status
+}
+
+// retryAfterIn returns zero if an answer does not say. A date counts from the answer's own, since this machine's clock may differ.
+func retryAfterIn(h http.Header) time.Duration {
+	if seconds, err := strconv.ParseUint(h.Get("Retry-After"), 10, 64); err == nil {
+		return time.Duration(min(seconds, math.MaxInt32)) * time.Second
+	}
+	at, err := http.ParseTime(h.Get("Retry-After"))
+	if err != nil {
+		return 0
+	}
+	if now, err := http.ParseTime(h.Get("Date")); err == nil {
+		return max(at.Sub(now), 0)
+	}
+	return max(time.Until(at), 0)
+}
+
+// RetryAfter returns how long the answer that an error stands for has asked its caller to wait, or zero.
+func RetryAfter(err error) time.Duration {
+	if d, is := errors.AsType[delayed](err); is {
+		return d.retryAfter
+	} else if problem, is := errors.AsType[*Problem](err); is {
+		return problem.RetryAfter
+	} else if plain, is := errors.AsType[*statusError](err); is {
+		return plain.retryAfter
+	}
+	return 0
+}
+
+// Pause waits before a call that has ended with err, which may be nil, is repeated: for least, or for its Retry-After and up to
+// a quarter more, so that callers spread out. It ends early with ctx.
+func Pause(ctx context.Context, err error, least time.Duration) {
+	if asked := RetryAfter(err); asked > 0 {
+		least = max(least, asked+rand.N(min(asked/4, time.Second)))
+	}
+	select {
+	case <-time.After(least):
+	case <-ctx.Done():
+	}
+}
