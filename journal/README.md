@@ -148,6 +148,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Why the busiest processor heard nothing](the-busiest-processor.md): receipts were copied one by one; a client that is behind checks one seal; late sources are judged by a block's age.
 - [A client that starts hears from all, and dials few](polling-the-fleet.md): one member of each committee collects signed pledges.
 - [The table of faults on one machine](faults-on-one-machine.md): a namespace for each machine, rests, and what an overload turns away.
+- [Against CometBFT at four validators](cometbft-at-four.md): it wins with sixty clients on the same cores, which is our pairings; with one client they are level.
 - [Against CometBFT](against-cometbft.md): the same machine and load for both, with every tuning that favours the other.
 
 ## Trust

@@ -29,6 +29,9 @@ type benchCommand struct {
 	Validators int           `default:"32"`
 	Processors int           `default:"60"`
 	Accounts   int           `default:"1000000"`
+	// Apart gains nothing: it gives CometBFT's clients the work of Tidewater's, which matters where both share the validators' cores.
+	// It is off so that the usual comparison favours CometBFT. Turn it on for a small network. See journal/cometbft-at-four.md.
+	Apart bool `help:"Have each processor check every commit itself, and keep an index of its keys."`
 
 	comet.Tuning `group:"Tuning"`
 }
@@ -43,7 +46,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	network := &comet.Network{Processors: c.Processors, Accounts: c.Accounts, Tuning: c.Tuning}
+	network := &comet.Network{Processors: c.Processors, Accounts: c.Accounts, Apart: c.Apart, Tuning: c.Tuning}
 	defer network.Stop()
 	if err := network.Start(dir, c.Validators); err != nil {
 		return err

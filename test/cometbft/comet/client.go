@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/api/cometbft/types/v1"
 	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/types"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -32,13 +33,18 @@ const (
 
 // Client speaks for all processors. It is spared much that Tidewater's clients do: it checks each commit
 // once for all of them, keeps no index of keys, and takes positions and outcomes on a validator's word,
-// since CometBFT proves those only a block later.
+// since CometBFT proves those only a block later. Network.Apart gives it the first two of those.
 type Client struct {
 	flood      bool
+	others     int // processors that check each commit besides the first
+	indexes    bool
 	validators *types.ValidatorSet
 	proposers  []int // by height, cyclically
 	doors      []chan request
 	fail       context.CancelCauseFunc
+
+	checking sync.Mutex
+	checked  int64 // by those others
 
 	mu      sync.Mutex
 	height  int64
@@ -67,6 +73,9 @@ func patiently(try func() error) (err error) {
 // Dial connects to every validator until ctx ends. It calls fail if one is lost, or lies.
 func (n *Network) Dial(ctx context.Context, fail context.CancelCauseFunc) (*Client, error) {
 	c := &Client{flood: n.Tuning.Flood, fail: fail, flights: map[types.TxKey]*flight{}}
+	if c.indexes = n.Apart; n.Apart {
+		c.others = n.Processors - 1
+	}
 	c.schedule(n.genesis().Validators)
 	for i, address := range n.Doors {
 		var conn net.Conn
@@ -160,7 +169,7 @@ func (c *Client) learn(n *news) error {
 	if encoded.Height <= c.Height() {
 		return nil
 	}
-	if err := c.verify(&encoded, n); err != nil {
+	if err := c.verifyForAll(&encoded, n); err != nil {
 		return fmt.Errorf("block %d: %w", encoded.Height, err)
 	}
 	for i, f := range c.land(encoded.Height, n.Hashes) {
@@ -169,6 +178,21 @@ func (c *Client) learn(n *news) error {
 		}
 	}
 	return nil
+}
+
+// verifyForAll has the other processors check a commit too, side by side, and only once however many validators tell of it.
+func (c *Client) verifyForAll(encoded *cmtproto.Header, n *news) error {
+	if err := c.verify(encoded, n); err != nil || c.others == 0 {
+		return err
+	}
+	c.checking.Lock()
+	defer c.checking.Unlock()
+	var all errgroup.Group
+	for i := 0; i < c.others && encoded.Height > c.checked; i++ {
+		all.Go(func() error { return c.verify(encoded, n) })
+	}
+	c.checked = max(c.checked, encoded.Height)
+	return all.Wait()
 }
 
 // land returns the flights that a block ends, by their place in it.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -48,7 +49,10 @@ func (c *Client) acquire(ctx context.Context, secrets *testnet.Network) (senders
 	begun := make(chan ledger.Result, len(secrets.Processors))
 	for p := range secrets.Processors {
 		w := secrets.Writer(ledger.ProcessorID(p), 1)
-		senders = append(senders, &sender{client: c, writer: w})
+		s := &sender{client: c, writer: w}
+		if senders = append(senders, s); c.indexes {
+			s.index = writer.NewMemoryIndex(uint64(p))
+		}
 		c.submit(w.Swap, func(r ledger.Result) { begun <- r })
 	}
 	for range senders {
@@ -68,6 +72,7 @@ type sender struct {
 	writer *testnet.Writer
 
 	mu      sync.Mutex
+	index   *writer.MemoryIndex // or nil
 	payload []byte
 	askers  []asker
 	cooling bool
@@ -82,6 +87,11 @@ func (s *sender) Submit(entries []ledger.Entry, answer func(int, client.Result))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range entries {
+		if s.index != nil {
+			if _, found, _ := s.index.Get(entries[i].Key); found {
+				return client.ErrInvalid // generated keys are never repeated
+			}
+		}
 		s.payload, s.askers = entries[i].Append(s.payload), append(s.askers, asker{answer, i})
 		if len(s.askers) == ledger.MaxEntries {
 			s.cut()
@@ -115,10 +125,25 @@ func (s *sender) cut() {
 			return
 		}
 		s.client.submit(bundle, func(r ledger.Result) {
+			defer s.record(bundle, &r)
 			r.Each(bundle, func(l *ledger.Logged) { // none, if it was skipped: then they stay unanswered
 				a := askers[l.Position-r.First]
 				a.answer(a.index, client.Result{Key: l.Key, Position: l.Position, Status: client.Committed, Outcome: l.Outcome})
 			})
 		})
 	}()
+}
+
+// record keeps the keys of a bundle, after its answers have been given, as Tidewater's client does.
+func (s *sender) record(bundle *ledger.Bundle, r *ledger.Result) {
+	if s.index == nil {
+		return
+	}
+	records := make([]writer.Record, 0, bundle.Count)
+	r.Each(bundle, func(l *ledger.Logged) {
+		records = append(records, writer.Record{Key: l.Key, Position: l.Position, Outcome: l.Outcome})
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.index.Put(records, writer.Cursor{}) // memory does not fail
 }

@@ -23,6 +23,7 @@ const chainID = "ledger"
 // Network is all that validators and clients need to know. Its keys are derived, and not secret.
 type Network struct {
 	Processors, Accounts int
+	Apart                bool // each processor checks every commit itself, and keeps an index of its keys
 	Tuning               Tuning
 	Founded              time.Time
 	// Peers and Doors have, for each validator, the addresses for other validators and for clients.
