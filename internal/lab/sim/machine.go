@@ -137,7 +137,7 @@ func (m *machine) handle(from wire.Peer, message wire.Message) {
 
 func (m *machine) link(peer ledger.ValidatorID, up bool) {
 	if m.core.Link(m.now(), peer, up); m.keeper != nil && !up {
-		m.keeper.Unreachable(peer)
+		m.keeper.Unreachable(m.now(), peer)
 	}
 }
 

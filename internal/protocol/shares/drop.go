@@ -137,7 +137,7 @@ func (k *Keeper) weighWitnesses() {
 		k.note("volume_differs", "the fleet has coded volume %d otherwise, so this validator checks all its shares", own.number)
 	}
 	if differs || best.volumes > k.count() && (k.untied || !k.stuckSince.IsZero()) {
-		k.adoption = descriptorGathering(best.volumes-1, best.head)
+		k.adoption = k.descriptorGathering(best.volumes-1, best.head)
 		k.Gather(k.adoption)
 	} else {
 		k.unsettled = false
@@ -148,12 +148,12 @@ func (k *Keeper) adopt(time.Time) bool {
 	if k.adoption == nil || !k.adoption.ended {
 		return false
 	}
-	if v, err := k.adoption.described(); err == nil && k.compare(v) == foreign {
-		k.note("volume_differs", "others name a volume %d that is not of this log", v.Number)
+	if s, err := k.adoption.described(); err == nil && k.compare(s[0]) == foreign {
+		k.note("volume_differs", "others name a volume %d that is not of this log", s[0].Number)
 		maps.DeleteFunc(k.witnesses, func(m mark, _ map[ledger.ValidatorID]bool) bool { return m.head == k.adoption.descriptor })
 	} else if err == nil {
-		k.resume(v)
-		k.note("volumes_adopted", "%d, up to block %d", k.count(), v.Last)
+		k.resume(s[0])
+		k.note("volumes_adopted", "%d, up to block %d", k.count(), k.last.Last)
 		k.news, k.nextReview = true, time.Time{}
 	}
 	k.adoption = nil

@@ -48,6 +48,10 @@ func (e *env) pace(now time.Time) int {
 	return max(int(min(e.Spare(now), 1)*threadPace), scrubPace)
 }
 
+func atPace(bytes, pace int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(pace)
+}
+
 // about returns from half to one and a half times a length, so that the fleet does nothing in step.
 func (e *env) about(d time.Duration) time.Duration {
 	return d/2 + time.Duration(e.random.Int64N(int64(d)+1))

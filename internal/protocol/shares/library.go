@@ -157,7 +157,7 @@ func (l *Library) assemble(shards []cachedShard, v *Volume, run, ahead int) ([]b
 			g.wanted = append(g.wanted, i)
 		}
 	}
-	if g.forReading = true; len(g.wanted) > 0 && g.wanted[0]*size < to {
+	if g.purpose = forReading; len(g.wanted) > 0 && g.wanted[0]*size < to {
 		return nil, g
 	}
 	data := make([]byte, 0, to-from)

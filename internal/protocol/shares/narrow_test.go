@@ -96,7 +96,7 @@ func TestSourcesThatTrickleArePassedOver(t *testing.T) {
 			l.slow[id] = pace
 		}
 		f := newFleet(t, 4, 4)
-		each := 2 * (f.members[0].maxPatience() + atPace(largeShard, askPace)) // half the pace earns half of the time that it takes
+		each := 2 * (4*f.members[0].Timing.Seal + atPace(largeShard, 4<<20)) // half the pace earns half of the time that it takes
 		if took := l.gather(f, 8); took > 5*each {
 			t.Errorf("with five that send %d bytes a second, it took %v", pace, took)
 		}

@@ -38,10 +38,16 @@ func (w *workbench) weights(index int) ([]uint16, error) {
 
 // stepOwn works out a part of the one shard, and no hashes.
 func (e *encoding) stepOwn(w *workbench) (done bool, err error) {
-	size, index := w.shardSize(e.volume), int(e.share.Index)
+	size := w.shardSize(e.volume)
 	e.data = append(e.data, make([]byte, w.Needed*size-len(e.data))...)
+	return e.stepFrom(w, func(index int) []byte { return e.data[index*size:][:size] })
+}
+
+// stepFrom is stepOwn for one who has the plain shards.
+func (e *encoding) stepFrom(w *workbench, plain func(index int) []byte) (done bool, err error) {
+	size, index := w.shardSize(e.volume), int(e.share.Index)
 	if index < w.Needed {
-		e.share.Data = slices.Clone(e.data[index*size:][:size])
+		e.share.Data = slices.Clone(plain(index))
 		return true, nil
 	}
 	weights, err := w.weights(index)
@@ -51,10 +57,10 @@ func (e *encoding) stepOwn(w *workbench) (done bool, err error) {
 		e.share.Data = make([]byte, size)
 	}
 	for end := min(w.Needed, e.summed+ceil(rowBytes, size)); e.summed < end; e.summed++ {
-		if plain := e.data[e.summed*size:][:size]; w.Shards > maxMatrix {
-			reedsolomon.LowLevel{}.GF16MulSliceXor(weights[e.summed], plain, e.share.Data)
+		if w.Shards > maxMatrix {
+			reedsolomon.LowLevel{}.GF16MulSliceXor(weights[e.summed], plain(e.summed), e.share.Data)
 		} else {
-			reedsolomon.LowLevel{}.GalMulSliceXor(byte(weights[e.summed]), plain, e.share.Data)
+			reedsolomon.LowLevel{}.GalMulSliceXor(byte(weights[e.summed]), plain(e.summed), e.share.Data)
 		}
 	}
 	return e.summed == w.Needed, nil

@@ -52,10 +52,7 @@ func (s *Salvage) fill(g *Gathering) (err error) {
 		s.short = v.Hash()
 		return failure
 	}
-	g.wanted = nil
-	for index := range code.Needed {
-		g.wanted = append(g.wanted, index)
-	}
+	g.wanted = code.plain()
 	for done := false; !done; {
 		done, err = g.Decode()
 	}

@@ -14,6 +14,8 @@ func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
 	}
 	if m.Index == wire.Descriptor {
 		answer.Data = canon.Encode(v)
+	} else if m.Index == wire.Descriptors {
+		answer.Data = canon.Encode(new(readStretch(disk, v)))
 	} else if share, err := disk.Share(v); err == nil && share.Index == m.Index && len(share.Data) > 0 {
 		answer.Data = share.Data
 	} else if int(m.Index) < c.Needed {

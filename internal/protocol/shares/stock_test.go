@@ -80,7 +80,7 @@ func (h *stockShelf) Share(v *Volume) (Share, error) {
 func (h *stockShelf) PutVolume(v *Volume, share Share) error {
 	if len(share.Data) == 0 {
 		return nil
-	} else if index := h.m.indexOf(v.Number); int(share.Index) != index || !bytes.Equal(share.Data, h.shards[index]) || v.Previous != h.volumes[v.Number].Previous {
+	} else if index := h.m.indexOf(v.Number); int(share.Index) != index || !bytes.Equal(share.Data, h.shards[index]) || v.Hash() != h.volumes[v.Number].Hash() {
 		h.Fatalf("validator %d stores a false share of volume %d", h.m.id, v.Number)
 	}
 	h.lacks[v.Number] = false
@@ -93,7 +93,7 @@ func (s *stocked) empty(m *member) {
 	m.resume(s.volumes[len(s.volumes)-1])
 }
 
-// repair runs until some members have all their shares, and returns how long the last took and how many shards the whole fleet received.
+// repair runs until some members have all their shares, and returns how long the last took and how many shards the honest received.
 func (s *stocked) repair(members []*member, limit time.Duration) (took time.Duration, received int) {
 	s.Helper()
 	began := s.now
@@ -111,7 +111,9 @@ func (s *stocked) repair(members []*member, limit time.Duration) (took time.Dura
 		}
 	}
 	for _, h := range s.shelves {
-		received += h.received
+		if h.m.tell == nil {
+			received += h.received
+		}
 	}
 	return s.now.Sub(began), received
 }

@@ -131,7 +131,7 @@ func (g *Gathering) Decode() (done bool, err error) {
 		return true, err
 	}
 	for i, piece := range w.pieces {
-		if g.shards[i] == nil && (i < w.Needed && g.forReading || slices.Contains(g.wanted, i)) {
+		if g.shards[i] == nil && (i < w.Needed && g.purpose == forReading || slices.Contains(g.wanted, i)) {
 			g.made[i] = append(slices.Grow(g.made[i], size-g.decoded), piece...)
 		}
 	}

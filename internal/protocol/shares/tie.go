@@ -67,6 +67,7 @@ func (k *Keeper) goBackTo(v *Volume) {
 		k.origin = 1
 	}
 	k.last, k.recent, k.underway, k.untied = nil, nil, underway{}, false
+	k.abandonRepairs()
 	k.heldFrom, k.pass = k.origin, pass{reached: k.origin}
 }
 

@@ -9,6 +9,9 @@ import (
 // Descriptor is the index under which a volume's descriptor is asked for, as if it were a shard.
 const Descriptor = 1<<16 - 1
 
+// Descriptors asks for that descriptor and some before it, under protocol 6 or later.
+const Descriptors = Descriptor - 1
+
 // MaxShard is more bytes than any shard has.
 const MaxShard = 256 << 20
 
@@ -24,6 +27,9 @@ func (m *GetShard) Code(c *canon.Codec) {
 	canon.U64(c, &m.Volume)
 	canon.U16(c, &m.Index)
 }
+
+// GetMended asks one of a volume's menders to work out the sender's own share, from other shards. Shard answers it.
+type GetMended struct{ GetShard }
 
 // Shard answers GetShard. It has no data if the sender lacks that shard.
 type Shard struct {

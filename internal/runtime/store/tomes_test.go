@@ -108,13 +108,18 @@ func (k *keeping) Share(v *shares.Volume) (shares.Share, error) {
 	return k.Shelf.Share(v)
 }
 
+// describing is a peer's shelf.
+type describing struct{ *keeping }
+
+func (d describing) Volume(number uint64) (*shares.Volume, error) { return d.volumes[number], nil }
+
 func (k *keeping) step() {
 	k.Work(k.now)
 	effects := k.Step(k.now)
 	for _, e := range effects.Send {
 		if m := e.Message.(*wire.GetShard); !k.silent {
-			data := canon.Encode(k.volumes[m.Volume<<1>>1])
-			if m.Index != wire.Descriptor {
+			data := k.code.Serve(shares.ProfileDisk{Shelf: describing{k}}, &wire.GetShard{Volume: m.Volume, Index: max(m.Index, wire.Descriptors)}).Data
+			if int(m.Index) < len(k.shards) {
 				data = k.shards[m.Index]
 			}
 			k.Receive(k.now, ledger.ValidatorID(e.To.ID), &wire.Shard{Request: m.Request, Data: data})

@@ -1,0 +1,186 @@
+package shares
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/fetch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// shardName is all that it takes to know a true shard, or descriptor.
+type shardName struct {
+	volume uint64
+	index  int
+	size   int // zero for a descriptor
+	hash   canon.Hash
+}
+
+// fits hashes nothing that is too long to be true.
+func (n shardName) fits(data []byte) bool {
+	if isDescriptor(n.index) {
+		return len(decodeStretch(n.index, data, n.hash)) > 0
+	}
+	return len(data) == n.size && HashShard(data) == n.hash
+}
+
+// hunt is the search for one shard. It goes through its stages in order, and takes a late answer to any of them.
+type hunt struct {
+	shardName
+	stages []stage
+	begun  int  // stages
+	own    bool // it waits for this validator's disk
+	mends  bool // the volume's menders are still to be added
+}
+
+// stage is sources that are each asked once, the best first.
+type stage struct {
+	lane    *fetch.Fetcher // nil for this validator's own disk
+	sources []ledger.ValidatorID
+	joins   bool // it begins together with the stage before, once some source has been silent
+	task    *fetch.Task
+	asked   int
+}
+
+// newHunt asks a shard's twins, and then those who may cut it from whole blocks.
+func (k *gatherer) newHunt(g *Gathering, index int) *hunt {
+	h := &hunt{shardName: g.name(index), mends: g.volume != nil && g.purpose == forRepair && !g.widened()}
+	if g.volume == nil {
+		h.stages = []stage{{}, {lane: k.descriptors, sources: k.others(slices.Clone(k.places))}}
+		return h
+	}
+	var holders []ledger.ValidatorID
+	for place, dealt := range g.deal {
+		if dealt == index {
+			holders = append(holders, k.places[place])
+		}
+	}
+	if slices.Contains(holders, k.Self) {
+		h.stages = []stage{{}}
+	}
+	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(holders)}); index < k.code.Needed {
+		h.stages = append(h.stages, stage{}, stage{lane: k.shards, sources: k.others(k.someWhole())})
+	}
+	return h
+}
+
+func (k *gatherer) others(ids []ledger.ValidatorID) []ledger.ValidatorID {
+	return slices.DeleteFunc(ids, func(id ledger.ValidatorID) bool { return id == k.Self || !k.view.Books.Roster.Has(id) })
+}
+
+// press begins the next stage if need be. It reports whether a timely answer may still come.
+func (k *gatherer) press(now time.Time, h *hunt) bool {
+	for h.ready() {
+		if h.begun == len(h.stages) && h.mends {
+			for i, id := range k.others(k.mendersOf(h.volume)) { // one, one, two, four and the rest, since each that is silent costs seconds
+				h.stages = append(h.stages, stage{lane: k.mended, sources: []ledger.ValidatorID{id}, joins: i&(i-1) != 0})
+			}
+			h.mends = false
+		}
+		if h.begun == len(h.stages) {
+			return false
+		}
+		if h.begun++; h.stages[h.begun-1].lane == nil {
+			h.own, k.own = true, append(k.own, h)
+			k.workAt(now)
+		} else {
+			k.ask(h, h.begun-1)
+		}
+	}
+	return true
+}
+
+// ready reports whether the next stage is due.
+func (h *hunt) ready() bool {
+	if h.begun < len(h.stages) && h.stages[h.begun].joins && h.awaitsLate() {
+		return true
+	}
+	return !h.own && !slices.ContainsFunc(h.stages[:h.begun], stage.hopeful)
+}
+
+func (s stage) hopeful() bool {
+	if s.task == nil {
+		return false
+	}
+	timely, _ := s.lane.Awaits(s.task)
+	return timely || s.asked < len(s.sources)
+}
+
+func (k *gatherer) ask(h *hunt, stage int) {
+	s := &h.stages[stage]
+	if len(s.sources) == 0 {
+		return
+	}
+	mended := s.lane == k.mended
+	s.task = &fetch.Task{
+		Polls: true, Lingers: true, Size: func() int { return h.size },
+		Request: func(number uint64) wire.Message {
+			m := &wire.GetShard{Request: number, Volume: k.series | h.volume, Index: uint16(h.index)}
+			if h.stages[stage].asked++; mended {
+				return &wire.GetMended{GetShard: *m}
+			}
+			return m
+		},
+		Accept: func(_ ledger.ValidatorID, m wire.Message) (fetch.Verdict, error) {
+			data := m.(*wire.Shard).Data
+			if len(data) == 0 {
+				return fetch.Verdict{}, fetch.ErrUseless
+			} else if !k.take(h.shardName, data, true) {
+				return fetch.Verdict{}, fmt.Errorf("not shard %d of volume %d", h.index, h.volume)
+			}
+			return fetch.Verdict{Bytes: len(data), Done: true}, nil
+		},
+	}
+	if sources := s.sources; !isDescriptor(h.index) {
+		s.task.Among = func(id ledger.ValidatorID) bool { return slices.Contains(sources, id) }
+	}
+	s.lane.Add(s.task)
+}
+
+func (h *hunt) awaitsLate() bool {
+	return slices.ContainsFunc(h.stages, func(s stage) bool {
+		if s.task == nil {
+			return false
+		}
+		_, late := s.lane.Awaits(s.task)
+		return late
+	})
+}
+
+func (h *hunt) end() {
+	for _, s := range h.stages[:h.begun] {
+		if s.task != nil {
+			s.lane.Close(s.task)
+		}
+	}
+}
+
+// take gives a true shard to every gathering of its volume.
+func (k *gatherer) take(name shardName, data []byte, fetched bool) (fits bool) {
+	if !name.fits(data) {
+		return false
+	}
+	for _, g := range k.gatherings {
+		if g.number != name.volume || (g.volume == nil) != isDescriptor(name.index) || g.name(name.index) != name {
+			continue
+		}
+		if g.shards[name.index], g.Fetched = data, g.Fetched+len(data); fetched && g.purpose == forRepair {
+			k.repairBytes += uint64(len(data))
+		}
+	}
+	return true
+}
+
+// answerOwn takes one shard from this validator's own disk.
+func (k *gatherer) answerOwn(time.Time) bool {
+	if len(k.own) == 0 {
+		return false
+	}
+	h := k.own[0]
+	h.own, k.own = false, k.own[1:]
+	k.take(h.shardName, k.code.Serve(k.disk, &wire.GetShard{Volume: h.volume, Index: uint16(h.index)}).Data, false)
+	return true
+}

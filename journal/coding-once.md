@@ -1,0 +1,43 @@
+# A panel codes each volume, and the rest work out only their own shard
+
+Date: 2027-01-09. Commit: 7d4aa38f. Status: current.
+
+**The problem.** A profile of validators at full size gave coding 84 ns of a transfer's 478, without AVX-512. Each of 960 made all 240 shards and hashed them, to keep one.
+Nearly all of that is for the descriptor's hashes, which let a reader or a repair tell a true shard from a liar's.
+
+| Option | Verdict |
+|---|---|
+| Put coding off until the peak is over | The work is the same, and a wiped validator has hours of whole blocks to fetch |
+| Each shard's four twins name its hash | About three shards of every volume have four lying twins. One false hash spoils every decoding that uses it |
+| f+1 validators code each volume | Certain, but a third of the cost stays. Fleets of up to 216 do this |
+| Few coders, and each validator checks some volumes in secret | Those who find a false hash only withhold their claims, and dropping does without 80. To have more than 80 find it, over a quarter must check |
+| Homomorphic fingerprints beside the hashes | Certain, whoever codes. But 128 bits take about eight passes over the volume, which is what Leopard takes. It is a new format, and honest validators could store different descriptors |
+| The coders' ordinary claims as their word | No new message, but a descriptor would come two beats later, and so would safety. Each beat is 320 MB more for a wiped validator to fetch |
+| **A panel by lot, with signed vouchers** | The descriptor and the shards stay as they are, so nothing migrates and nothing depends on the panel's answering |
+
+**What it costs in safety.** Above 216 validators, a descriptor is no longer certain. The liars have 72 of the 80 seats once in 2^92 draws, wherever they sit. The lot comes from the volume's last block,
+so a lying leader can try more draws, but only for the second that it has. An attacker who could take over 72 named validators within seconds could misname shards. Even then each honest validator has a true shard, since it takes
+no hashes that misname its own. A secret lot would shut that attacker out, but a unique signature costs a pairing for each voucher, which is more than the coding.
+
+**Measurements.** `BenchmarkCoding960` times all that a keeper does for a volume of 780,000 transfers, on one core of a shared EPYC with AVX-512. These are three runs each.
+
+RESULTS
+
+Of the rest's cost, about half is packing blocks into the volume, which is one copy. The one shard and the 72 signatures share the remainder. Messages are not counted: about 15 questions and answers for a volume, which later volumes share.
+
+`go test ./internal/protocol/shares -run ReachAll -committees 32 -v` runs 960 keepers in simulated time, with messages of 50 ms:
+
+| Volume | Coded alone by | The last had it after |
+|---|---|---|
+| All are running | 80 of 960 | 7 s |
+| The first after a region's death | All 720 | 18 s |
+| The next, by the wide panel | 220 of 720 | 9 s |
+
+**What is left.** For 15 s after more than a tenth of the fleet falls silent, and once in every five beats while it stays so, all code as before. A third that lies can keep that up for good.
+The shard's weights are read off the library's encoder, from unit vectors, so `TestOneShardComesOutAsWhenAllAreCoded` would notice a change in either.
+
+**What was wrong at first.**
+
+- A validator took an answer only to its latest question. With short beats a round trip is longer than the pause between two, so it would have taken none.
+- Rival hashes were to send a validator straight to coding. One lying coder could then have had the whole fleet code. The hashes with more vouchers now win, and only the count decides what is stored.
+- Resting went by the volume in hand, so in a stall a young volume kept an overdue one waiting. `TestLargeVolumesAreDecodedFromParity` showed it.
