@@ -16,6 +16,9 @@ func BenchmarkCoding960(b *testing.B) {
 		f.Seal(f.traffic.Transfers(60, 1300)...)
 	}
 	m, truth := f.members[0], new(Volume)
+	if err := f.code.Prepare(); err != nil {
+		b.Fatal(err)
+	}
 	for _, role := range []string{"alone", "panel", "rest"} {
 		b.Run(role, func(b *testing.B) {
 			if f.leastVouched = 0; role == "alone" {
