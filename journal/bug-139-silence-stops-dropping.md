@@ -20,6 +20,9 @@ Once a quarter is lost too, 82 holders are left. With four twins for each shard,
 A second test there lets five of the claimants lie and loses four more validators, as the guarantee allows. Dropped blocks could no longer be read, with seven honest disks left.
 The keepers hear the same in both tests until they drop, so no rule passes both. Only another format, with more shards for each validator, could.
 
+Extra shards for the silent were weighed again with [the panel](coding-once.md). Taking further ones of the 240 proves nothing by counting, since each then has as many more holders. So it takes new shards,
+with four times the hashes, claims of their own, and a repair that always decodes. That was not built.
+
 Operators can remove the silent by an amendment, and `too_few_shares` says when that is due.
 
 **Test.** `TestAThirdOfTheFleetCannotStopDroppingBySilence` is expected to fail.

@@ -7,6 +7,8 @@ Date: 2027-01-08. Commit: bd725b13. Status: current.
 By calculation, an 8 TB validator is full after 58 days at 50,000 transfers a second. Pruning still needs 320 whole copies, and a wiped archive fetches the whole log.
 [docs/history.md](../docs/history.md) describes what was built.
 
+Later entries have [a panel code each volume](coding-once.md), [menders](menders.md) decode for others, and old shares [bound into tomes](tomes.md).
+
 ## The choices
 
 | Question | Chosen | Others, and why not |

@@ -19,9 +19,16 @@ Nearly all of that is for the descriptor's hashes, which let a reader or a repai
 so a lying leader can try more draws, but only for the second that it has. An attacker who could take over 72 named validators within seconds could misname shards. Even then each honest validator has a true shard, since it takes
 no hashes that misname its own. A secret lot would shut that attacker out, but a unique signature costs a pairing for each voucher, which is more than the coding.
 
-**Measurements.** `BenchmarkCoding960` times all that a keeper does for a volume of 780,000 transfers, on one core of a shared EPYC with AVX-512. These are three runs each.
+**Measurements.** `BenchmarkCoding960` times all that a keeper does for a volume of 780,000 transfers, on one core of a shared EPYC. These are three runs each.
 
-RESULTS
+| ns for each transfer | With AVX-512 | Without it |
+|---|---|---|
+| Alone, as before | 35, 30, 27 | 55, 52, 47 |
+| One of the panel | 32, 31, 28 | 53, 54, 47 |
+| One of the rest | 7.4, 6.0, 5.6 | 8.7, 6.7, 5.9 |
+| **The fleet's mean, by the middle runs** | **8.0** | **10.5** |
+
+Its blocks are nearer to the cache than a real validator's, which is probably why it shows 52 where the profile had 84.
 
 Of the rest's cost, about half is packing blocks into the volume, which is one copy. The one shard and the 72 signatures share the remainder. Messages are not counted: about 15 questions and answers for a volume, which later volumes share.
 
@@ -32,6 +39,8 @@ Of the rest's cost, about half is packing blocks into the volume, which is one c
 | All are running | 80 of 960 | 7 s |
 | The first after a region's death | All 720 | 18 s |
 | The next, by the wide panel | 220 of 720 | 9 s |
+
+On 16 real validators at 20,000 transfers a second, half of all volumes were stored with hashes that others had worked out, where the panel of 7 allows 56%. It has not run on 960 real ones.
 
 **What is left.** For 15 s after more than a tenth of the fleet falls silent, and once in every five beats while it stays so, all code as before. A third that lies can keep that up for good.
 The shard's weights are read off the library's encoder, from unit vectors, so `TestOneShardComesOutAsWhenAllAreCoded` would notice a change in either.
