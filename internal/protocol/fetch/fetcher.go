@@ -8,6 +8,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	futility = 32
 	// maxPatience, in timeouts, is as far as slow answers can stretch the wait for the next.
 	maxPatience = 40
+	// lingering is for how many timeouts, at least, a task that lingers takes a late answer.
+	lingering = 16
 	// maxScouts is how many requests to other sources may be under way beside the window.
 	maxScouts = 4
 )
@@ -56,11 +59,18 @@ type Config struct {
 	Self   ledger.ValidatorID
 	// Timeout is the least wait for an answer, and Pause the least rest after a failure.
 	Timeout, Pause time.Duration
+	// Slack is how many times the typical answer's time it waits, if that is longer. Zero stands for 8.
+	Slack int
 
 	Window int // the most requests at a time, overdue ones apart
 	Tries  int // failures after which a task is dropped; zero for never
 	// Scouts is for what few peers may have, so that all of those that serve may be crawling.
 	Scouts bool
+	// Bytes, unless it is zero, replaces the usual bound on what is under way. Only one answer may then be larger.
+	Bytes int
+	// Steady, unless it is zero, is the bytes a second at which a source gets no rival, and below which it does. It is for answers
+	// of a known size that are not worth breaking a connection for, as the loser of a trial's would be.
+	Steady int
 }
 
 // Task is something to fetch.
@@ -74,6 +84,9 @@ type Task struct {
 	Among func(ledger.ValidatorID) bool
 	// Polls has every source asked once, however it has served.
 	Polls bool
+	// Lingers keeps such a task open once all have been asked, so that late answers count. So it hardly waits for a source
+	// that has been silent. Its caller closes it.
+	Lingers bool
 
 	polled   map[ledger.ValidatorID]bool
 	race     inflow.Race // of its attempts
@@ -99,8 +112,18 @@ type attempt struct {
 	source  *source
 	sent    time.Time
 	prepaid int
-	overdue bool // the task has gone back to the queue, but the first good answer still counts
-	scout   bool // it is overdue from the start, so its task never waits for it
+	hurried bool
+	flow    inflow.Flow // if the fetcher is Steady
+	overdue bool        // the task has gone back to the queue, but the first good answer still counts
+	scout   bool        // it is overdue from the start, so its task never waits for it
+}
+
+// due returns when it becomes overdue, unless its answer is arriving.
+func (a *attempt) due(patience time.Duration) time.Time {
+	if a.hurried {
+		patience /= 8
+	}
+	return a.sent.Add(patience)
 }
 
 // Fetcher gets tasks done by many sources at once. It is not safe for concurrent use.
@@ -142,7 +165,7 @@ func (f *Fetcher) Charge(bytes int) { f.meter.toll += bytes }
 // patience follows the typical answer, and doubles while nothing comes at all: the slow link may be ours.
 func (f *Fetcher) patience() time.Duration {
 	timeout := f.config.Timeout
-	return min(max(timeout, 8*f.sources.typical), maxPatience*timeout) << min(f.late/(2*f.config.Window+2), 5)
+	return min(max(timeout, time.Duration(cmp.Or(f.config.Slack, 8))*f.sources.typical), maxPatience*timeout) << min(f.late/(2*f.config.Window+2), 5)
 }
 
 // scout asks the source that has been left alone for longest, once in each timeout. How well the others serve has no
@@ -187,12 +210,14 @@ func (f *Fetcher) Step(now time.Time, pace int) {
 			return
 		}
 		t := f.queue[0]
-		if waiting >= 2 && bytes+f.size(t) > windowBytes {
+		if f.full(waiting, bytes+f.size(t)) {
 			return
 		}
 		peer := f.sourceFor(now, t)
 		if peer == nil && t.Polls {
-			f.Close(t)
+			if f.queue = f.queue[1:]; !t.Lingers {
+				f.Close(t)
+			}
 			continue
 		} else if peer == nil {
 			if at, ok := f.sources.nextRested(now); ok {
@@ -204,10 +229,29 @@ func (f *Fetcher) Step(now time.Time, pace int) {
 			f.queue = append(f.queue[1:], t) // others' sources may be free
 			continue
 		}
-		bytes += f.attempt(now, t, peer).prepaid
+		a := f.attempt(now, t, peer)
+		bytes += a.prepaid
 		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
-		f.config.Host.Wake(now.Add(f.patience()))
+		f.config.Host.Wake(a.due(f.patience()))
 	}
+}
+
+// full reports whether so many bytes are too many to await, beside so many requests.
+func (f *Fetcher) full(waiting, bytes int) bool {
+	if f.config.Bytes > 0 {
+		return waiting >= 1 && bytes > f.config.Bytes
+	}
+	return waiting >= 2 && bytes > windowBytes
+}
+
+// Awaits reports whether a task has a request that is not overdue, and whether it has one that is.
+func (f *Fetcher) Awaits(t *Task) (timely, late bool) {
+	for _, a := range f.attempts {
+		if a.task == t {
+			timely, late = timely || !a.overdue, late || a.overdue
+		}
+	}
+	return timely, late
 }
 
 func (f *Fetcher) size(t *Task) int {
@@ -235,16 +279,21 @@ func (f *Fetcher) sourceFor(now time.Time, t *Task) *source {
 }
 
 func (f *Fetcher) attempt(now time.Time, t *Task, peer *source) *attempt {
-	a := &attempt{task: t, number: f.config.Host.Ask(peer.id, t.Request), source: peer, sent: now, prepaid: f.size(t)}
-	f.meter.owed += a.prepaid
+	a := &attempt{task: t, number: f.config.Host.Ask(peer.id, t.Request), source: peer, sent: now, prepaid: f.size(t), hurried: t.Lingers && peer.silent}
+	if f.meter.owed += a.prepaid; f.config.Steady > 0 {
+		a.flow = inflow.Flow{Looked: now, LateAt: a.due(f.patience()), Arrived: f.config.Link.Arrived(peer.id), Credit: 2 * uint64(a.prepaid)}
+	}
 	t.race.Enter(f.config.Link, now, peer.id, a.number)
 	f.attempts = append(f.attempts, a)
 	return a
 }
 
 // arriving reports whether an answer to a task is on its way, so that nobody else is to be asked yet.
-func (f *Fetcher) arriving(now time.Time, t *Task) bool {
-	until, held := t.race.Holds(now)
+func (f *Fetcher) arriving(now time.Time, a *attempt) bool {
+	until, held := a.flow.LateAt, now.Before(a.flow.LateAt)
+	if f.config.Steady == 0 {
+		until, held = a.task.race.Holds(now)
+	}
 	if held {
 		f.config.Host.Wake(until)
 	}
@@ -262,20 +311,26 @@ func (f *Fetcher) hasWork() bool {
 func (f *Fetcher) expire(now time.Time) (waiting, bytes int) {
 	patience, surplus := f.patience(), len(f.attempts)-f.config.Window-maxOverdue
 	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
-		if !a.overdue && now.Sub(a.sent) >= patience && !f.arriving(now, a.task) {
-			if f.fail(now, a); len(f.queue) == 1 && !a.task.done {
+		if f.config.Steady > 0 {
+			a.flow.Advance(now, f.config.Link.Arrived(a.source.id), inflow.Pace{Bytes: f.config.Steady, Silence: 4 * f.config.Timeout})
+		}
+		if !a.overdue && !now.Before(a.due(patience)) && !f.arriving(now, a) {
+			if f.fail(now, a); len(f.queue) == 1 && !a.task.done && f.config.Steady == 0 {
 				f.queue = append(f.queue, a.task) // nothing else needs the window, so ask two
 			}
-			a.overdue, f.late = true, f.late+1
+			a.overdue, a.source.silent, f.late = true, true, f.late+1
 		}
 		limit := 4 * patience
+		if a.task.Lingers {
+			limit = max(limit, lingering*f.config.Timeout)
+		}
 		if a.scout {
 			limit = patience
 		}
 		switch {
 		case !a.overdue:
-			if waiting, bytes = waiting+1, bytes+a.prepaid; now.Sub(a.sent) < patience {
-				f.config.Host.Wake(a.sent.Add(patience))
+			if waiting, bytes = waiting+1, bytes+a.prepaid; now.Before(a.due(patience)) {
+				f.config.Host.Wake(a.due(patience))
 			}
 		case slices.Contains(a.task.race.Leaders(now), a.source.id) && surplus <= 0:
 			f.config.Host.Wake(now.Add(patience))
@@ -326,7 +381,7 @@ func (f *Fetcher) Receive(now time.Time, from ledger.ValidatorID, request uint64
 	a := f.attempts[i]
 	f.attempts = slices.Delete(f.attempts, i, i+1)
 	a.task.race.Leave(from, request)
-	if a.source.busy--; a.task.done {
+	if a.source.busy, a.source.silent = a.source.busy-1, false; a.task.done {
 		return
 	}
 	verdict, err := Verdict{}, ErrUseless

@@ -22,6 +22,7 @@ type source struct {
 	cost    time.Duration // of an answer of the full size, smoothed and with penalties; zero until it has been tried
 	busy    int           // requests that it has not answered, overdue ones included
 	strikes int           // failures in a row
+	silent  bool          // a request has become overdue since its last answer
 	resting time.Time     // it is asked nothing until then
 	asked   time.Time
 }
@@ -111,10 +112,16 @@ func (s *sources) pick(now time.Time, t *Task, retry, explore bool) (best *sourc
 	return best
 }
 
-// poll takes the best source that has not been asked, or returns nil.
+// poll takes the best source that has not been asked, or returns nil. Those whose last request failed come last, however quick they were.
 func (s *sources) poll(t *Task) (best *source) {
+	better := func(peer *source) bool {
+		if (peer.strikes == 0) != (best.strikes == 0) {
+			return peer.strikes == 0
+		}
+		return s.expected(peer) < s.expected(best)
+	}
 	for i := range s.all {
-		if peer := &s.all[i]; !t.polled[peer.id] && t.suits(peer) && (best == nil || s.expected(peer) < s.expected(best)) {
+		if peer := &s.all[i]; !t.polled[peer.id] && t.suits(peer) && (best == nil || better(peer)) {
 			best = peer
 		}
 	}

@@ -40,12 +40,12 @@ func (e *env) active() bool {
 
 func (e *env) indexOf(volume uint64) int { return e.code.Deal(volume, e.place+1)[e.place] }
 
-// pace returns how many bytes of shares may be read back in a second.
+// pace returns how many bytes of shares may be read back in a second. Its caller holds the work itself to the budget, so this has a floor.
 func (e *env) pace(now time.Time) int {
 	if e.Spare == nil {
 		return threadPace / 4
 	}
-	return max(int(min(e.Spare(now), 1)*threadPace), scrubPace)
+	return int(min(max(e.Spare(now), 1.0/8), 1) * threadPace)
 }
 
 func atPace(bytes, pace int) time.Duration {
