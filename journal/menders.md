@@ -27,7 +27,7 @@ Such small shards hide what fetching costs, so the last cell shows only the wait
 |---|---|---|---|---|
 | 1,743 volumes; 288 give false shards | 13.1 | 20.7 | 434 s | 30 s |
 | 1,743; 288 are silent | 12.8 | 14.8 | 422 s | 42 s |
-| 17,430; 288 are silent | 12.9 | TENX |
+| 17,430; 288 are silent | 12.9 | 14.9 | 4,200 s | 280 s |
 
 **So a lone repair is much quicker, and costs the fleet more.** Nobody shares its menders' work, and each mender has yet to learn who lies.
 
