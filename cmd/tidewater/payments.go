@@ -372,6 +372,9 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 	if !h.Current {
 		standing = "not current"
 	}
+	if h.Suspended {
+		standing += "\nsuspended  it can neither pay nor be paid"
+	}
 	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlog's time %s, which is %s",
 		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.Time.Format(time.RFC3339), standing)
 }

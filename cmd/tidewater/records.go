@@ -22,10 +22,10 @@ import (
 // These commands fetch a processor's records from its gateway, and carry ISO 20022 messages to and from it.
 func init() {
 	register("find", "Find your payments, sent or received, by reference or UETR.", &findCommand{})
-	register("events", "Follow a processor's debits, credits and holds until interrupted.", &eventsCommand{})
+	register("events", "Follow a processor's debits, credits, holds, embargoes and suspensions until interrupted.", &eventsCommand{})
 	register("receipt", "Print the receipt of a key, for tidewater verify.", &receiptCommand{})
 	register("prove", "Print a proof of an account's balance, for tidewater verify.", &proveCommand{})
-	register("send", "Send an ISO 20022 pacs.008, pacs.002 or pacs.004, and print the final statuses.", &sendCommand{})
+	register("send", "Send an ISO 20022 pacs.008, pacs.002, pacs.004, pacs.028, camt.056, camt.029 or pain.001, and print the statuses.", &sendCommand{})
 	register("receive", "Wait for the next payment or return to you, and print it as a pacs.008 or pacs.004.", &receiveCommand{})
 	register("iban", "Print an account's IBAN.", &ibanCommand{})
 }
@@ -65,6 +65,15 @@ func describePayment(p *api.Payment) string {
 func describeEvent(e *api.Event) string {
 	text := fmt.Sprintf("%s position %d: %s of %d from %s to %s, %s",
 		e.Time.Format(time.RFC3339), e.Position, e.Kind, e.Amount, e.From, e.To, e.Outcome)
+	if at := fmt.Sprintf("%s position %d: ", e.Time.Format(time.RFC3339), e.Position); e.Kind.Embargoes() || e.Kind == ledger.Close {
+		text = fmt.Sprintf("%s%s of %s", at, e.Kind, e.To)
+	} else if e.Kind == ledger.Permit {
+		text = fmt.Sprintf("%spermit to pay %d from %s to %s", at, e.Permitted, e.From, e.To)
+	} else if e.Suspended != nil && *e.Suspended {
+		text = at + "your processor is suspended"
+	} else if e.Suspended != nil {
+		text = at + "your processor is reinstated"
+	}
 	if !e.HoldUntil.IsZero() {
 		text += " until " + e.HoldUntil.Format(time.RFC3339)
 	}

@@ -1,4 +1,4 @@
-# "page" means that money is not moving, or that someone lies. "ticket" means that margin is being used up.
+# "page" means that money is not moving, that one more fault would stop it, or that someone lies. "ticket" means that margin is being used up.
 # The thresholds suit the default round of 50 ms and epochs of a minute. docs/recovery.md explains the remedies.
 # They hold for scrapes up to a minute apart, of which two in a row may be missed. A missed scrape ends a series, and would
 # restart the wait of "for", so gauges are read with last_over_time, and a short rate has the irate of the last two samples behind it.
@@ -18,6 +18,23 @@ groups:
         annotations:
           summary: None of your validators has seen a seal for a minute.
           action: Ask another operator whether it is the fleet or your network. After a blackout, follow the guide.
+
+      - alert: FleetMarginGone
+        # Any one validator shows the whole fleet's margin. One that does not know it gives NaN, which max passes over.
+        expr: max(last_over_time(tidewater_fleet_margin[3m])) <= 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The fleet has no validator to spare, so one more fault stops the log.
+          action: Stop all maintenance. tidewater_validator_absent names those that have not voted, so call their operators.
+
+      - alert: FleetMarginLow
+        expr: min(last_over_time(tidewater_fleet_absent[3m])) >= max(last_over_time(tidewater_fleet_margin[3m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} validators do not vote, which is at least half of those that the fleet can spare."
+          action: tidewater_validator_absent names them. Have their operators start them, or remove them by an amendment.
 
       - alert: CommitteeFenced
         expr: >-
@@ -131,6 +148,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but cannot be used."
           action: Its /readyz says why. After a rotation, restart it with the present key. Meanwhile, send its work to another gateway.
+
+      - alert: PaymentsFailing
+        # Each flow is judged by itself, so that plain transfers cannot hide instant payments. If your holds are meant to lapse or
+        # be refused, as those of cards may be, leave out those outcomes wherever this has outcome!="posted".
+        expr: >-
+          sum by (instance, flow) (rate(tidewater_gateway_outcomes_total{outcome!="posted"}[2m]) or irate(tidewater_gateway_outcomes_total{outcome!="posted"}[7m]))
+          > sum by (instance, flow) (rate(tidewater_gateway_outcomes_total{outcome="posted"}[2m]) or irate(tidewater_gateway_outcomes_total{outcome="posted"}[7m]))
+          and sum by (instance, flow) (increase(tidewater_gateway_outcomes_total{outcome!="posted"}[7m])) >= 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: At {{ $labels.instance }}, most payments of the flow {{ $labels.flow }} fail.
+          action: The label outcome of tidewater_gateway_outcomes_total says why. If received holds lapse, your own system is not answering.
+
+      - alert: ProcessorSuspended
+        expr: last_over_time(tidewater_gateway_suspended[3m]) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The processor of {{ $labels.instance }} is suspended, so it can neither pay nor be paid.
+          action: Ask the operators why. Only they can reinstate it.
+
+      - alert: DirectoryUnusable
+        expr: last_over_time(tidewater_gateway_directory_unusable[3m]) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} routes by an earlier directory, and would not start again."
+          action: Its log says what is wrong with the file. Mend that; it needs no restart.
 
       - alert: CertificateInvalid
         expr: >-

@@ -101,13 +101,18 @@ tests:
       - {series: 'tidewater_gateway_wait_seconds_bucket{instance="g", le="+Inf"}', values: *rising}
       - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
       - {series: 'tidewater_gateway_ready{instance="g"}', values: *zero}
+      - {series: 'tidewater_fleet_margin{instance="a"}', values: *zero}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="lapsed"}', values: *rising}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="posted"}', values: *zero}
+      - {series: 'tidewater_gateway_suspended{instance="g"}', values: *one}
+      - {series: 'tidewater_gateway_directory_unusable{instance="g"}', values: *one}
       - {series: 'tidewater_gateway_webhooks_failing{instance="g"}', values: *one}
       - {series: 'tidewater_gateway_certificate_start_seconds{instance="g"}', values: *zero}
       - {series: 'tidewater_gateway_certificate_expiry_seconds{instance="g"}', values: *one}
       - {series: 'up{job="tidewater-gateway", instance="h"}', values: 0x17}
       - {series: 'up{job="tidewater-validator", instance="b"}', values: 0x17}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 18}]} # every rule
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 17m, exp_samples: [{value: 22}]} # every rule but FleetMarginLow, which FleetMarginGone replaces
 
   - name: old evidence does not page an hour after a gap
     interval: 1m
@@ -135,3 +140,27 @@ tests:
       - {expr: 'count(ALERTS)', eval_time: 89m, exp_samples: []}
       - {expr: 'count by (severity) (ALERTS{alertstate="firing"})', eval_time: 99m, exp_samples: [{labels: '{severity="ticket"}', value: 1}]}
       - {expr: 'count(ALERTS{alertstate="firing", severity="page"})', eval_time: 101m, exp_samples: [{value: 1}]}
+
+  - name: half of the margin gets a ticket, and a validator that does not know it changes nothing
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_fleet_margin{instance="a"}', values: 5x15 4x15}
+      - {series: 'tidewater_fleet_absent{instance="a"}', values: 4x15 5x15}
+      - {series: 'tidewater_fleet_margin{instance="b"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+      - {series: 'tidewater_fleet_absent{instance="b"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - {expr: 'count(ALERTS)', eval_time: 15m, exp_samples: []}
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{alertname="FleetMarginLow"}', value: 1}]}
+
+  - name: a few failures page nobody, and busy transfers hide no lapses
+    interval: 10s
+    input_series:
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_transfer", outcome="posted"}', values: 0+1000x120}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_transfer", outcome="insufficient_funds"}', values: 0+100x120}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="posted"}', values: 0+10x60 600x60}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="lapsed"}', values: 0x60 0+10x60}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="received_hold", outcome="posted"}', values: 0x120}
+      - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="received_hold", outcome="released"}', values: 0x20 3x100}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
+      - {expr: 'count by (flow) (ALERTS{alertstate="firing"})', eval_time: 12m30s, exp_samples: [{labels: '{flow="sent_hold"}', value: 1}]}

@@ -102,6 +102,7 @@ class Judge:
         self.accounts = Counter({p: s["accounts"] for p in range(s["processors"])} | {65535: 1})
         self.by_key, self.events, self.opened = {}, defaultdict(list), {}
         self.suspended, self.embargoed, self.frozen, self.returned = set(), set(), set(), Counter()
+        self.controls = defaultdict(dict)  # by processor and position: what an event that moves no money must have
         self.returns, self.issued = defaultdict(list), 0
         self.decrees = {x["position"]: x for x in self.lines["decree"]}  # what each amendment was proposed to do
         self.lives, self.moves = {}, defaultdict(list)  # each hold's end; each processor's sums
@@ -225,8 +226,12 @@ class Judge:
             self.check("C2", e["processor"] == 65535, say)
             (self.embargoed.add if kind == "embargo" else self.embargoed.discard)(e["to"])
             self.move(e, e["to"], frozen=e["to"] in self.frozen | self.embargoed)
+            for p in {owner(e["to"]), 65535}:
+                self.controls[p][e["position"]] = {"kind": kind, "to": e["to"]}
         elif kind == "amend" and outcome == "posted" and (decree := self.decrees.get(e["position"])):
-            self.suspended = self.suspended - set(decree["reinstate"]) | set(decree["suspend"])
+            before, self.suspended = self.suspended, self.suspended - set(decree["reinstate"]) | set(decree["suspend"])
+            for p in before ^ self.suspended:
+                self.controls[p][e["position"]] = {"kind": kind, "to": f"{p}:0", "suspended": p in self.suspended}
         elif kind == "open" and outcome == "posted":
             self.opened[e["position"]] = f"{e['processor']}:{self.accounts[e['processor']]}"
             self.accounts[e["processor"]] += 1
@@ -681,20 +686,36 @@ class Judge:
         elif not a["more"]:
             self.not_back(c, query, a["next_after"])
 
+    def first_control(self) -> float:
+        """Events that move no money begin with protocol 6. Only upgrade has an earlier one, until some time after its last switch."""
+        if self.start["scenario"] != "upgrade":
+            return 0
+        switch = max(at for at in self.decrees if self.entry(at)["kind"] == "upgrade")
+        shown = (x["position"] for s in self.lines["stream"] for _, x in s.get("events", []) if x["position"] in self.controls[s["p"]])
+        return min((at for at in shown if at > switch), default=float("inf"))
+
+    def streams_truly(self, processor: int, x: dict) -> bool:
+        control = self.controls[processor].get(x["position"])
+        if not control:
+            return self.shows(x)
+        return self.same(self.entry(x["position"]), x) and x == x | control | {"from": TREASURY, "amount": "0"}
+
     def streams(self):
+        first = self.first_control()
+        due = defaultdict(list, {p: sorted(self.events[p] + [at for at in self.controls[p] if at >= first]) for p in {*self.events, *self.controls}})
         for s in self.lines["stream"]:
             if s["status"] == 410:
                 self.beyond_horizon(s, s["after"])
             if s["status"] != 200:
                 continue
-            events, n = self.events[s["p"]], bisect.bisect_right(self.events[s["p"]], s["after"])
+            events, n = due[s["p"]], bisect.bisect_right(due[s["p"]], s["after"])
             silence = 0
             for t, x in s["events"] + [(s["t"], None)]:
                 want = events[n] if n < len(events) else None
                 since = max(self.first_seen(want), s["t0"]) if want else t
                 if t - since > silence and not self.paused(s["gw"], since, t):
                     silence = max(silence, self.moving(since, t))
-                if x is None or not self.check("P7" + " P19" * bool(self.horizons.get(s["gw"])), x["position"] == want and self.shows(x), lambda: f"wanted event {want}, and got {x}", s):
+                if x is None or not self.check("P7" + " P19" * bool(self.horizons.get(s["gw"])), x["position"] == want and self.streams_truly(s["p"], x), lambda: f"wanted event {want}, and got {x}", s):
                     break
                 self.reference(x, s)
                 n += 1

@@ -332,7 +332,7 @@ func (j *judge) judgeAnswer(o *op) {
 	case o.Kind == opHolds:
 		j.judgeHolds(o)
 	case o.Kind == opEvents:
-		j.judgeEntries(ruleEvents, o, beyond(j.log.events[o.Processor], o.After))
+		j.judgeEntries(ruleEvents, o, beyond(j.log.streams[o.Processor], o.After))
 	case o.Kind == opStatement:
 		want := during(beyond(j.log.statements[o.Accounts[0]], o.After), o.Since, o.Until)
 		j.judgeEntries(ruleStatement, o, want)

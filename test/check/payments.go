@@ -120,7 +120,7 @@ func (c *client) freeze(kind string, index int) transfer {
 // notice passes on the holds among new events, and a few payments to return. If run is behind, the holds lapse.
 func (c *client) notice(events []entry) {
 	for _, e := range events {
-		returnable := e.Outcome == "posted" && processorOf(e.To) == c.processor && e.Position%256 == 0
+		returnable := e.Outcome == "posted" && e.Amount != "0" && processorOf(e.To) == c.processor && e.Position%256 == 0
 		if e.Outcome == "held" || returnable {
 			select {
 			case c.incoming <- e:

@@ -150,6 +150,8 @@ type entry struct {
 	Change   string `json:"change,omitempty"`
 	Balance  string `json:"balance,omitempty"`
 
+	Suspended bool `json:"suspended,omitempty"`
+
 	processor int // who signed it; only rows of an audit have it
 }
 

@@ -47,6 +47,7 @@ type replay struct {
 	room       map[int]int        // how many more each processor may open
 	quota      holdQuota
 	placed     map[[2]int]int   // how many holds are open, by the processors of payer and payee; a payee of -1 is all
+	streams    map[int][]entry  // those, and its embargoes and suspensions
 	holdEvents map[int][]entry  // those of each processor's events that begin or end a hold
 	totals     map[int][]totals // by processor, oldest first
 	amendments map[uint64]*op   // by position
@@ -58,7 +59,7 @@ type replay struct {
 func (j *judge) replayHistory() {
 	r := &replay{
 		openings: j.openings, openedAt: j.openedAt, byName: map[name]entry{}, byPosition: map[uint64]entry{},
-		statements: map[string][]entry{}, events: map[int][]entry{}, states: map[string][]funds{},
+		statements: map[string][]entry{}, events: map[int][]entry{}, streams: map[int][]entry{}, states: map[string][]funds{},
 		holds: map[uint64]entry{}, ended: map[uint64]entry{}, room: map[int]int{},
 		endOf: map[uint64]entry{}, returned: map[uint64]int64{},
 		quota: j.holdQuota, placed: map[[2]int]int{}, holdEvents: map[int][]entry{}, totals: map[int][]totals{},
@@ -286,13 +287,14 @@ func (r *replay) apply(e entry) {
 		state, _ := r.funds(e.To)
 		state.embargoed, state.position = e.Kind == "embargo", e.Position
 		r.states[e.To] = append(r.states[e.To], state)
+		r.tell(r.event(e))
 		return
 	case r.amendments[e.Position] != nil:
 		for _, p := range r.amendments[e.Position].Suspended {
-			r.suspended[p] = true
+			r.setSuspended(e, p, true)
 		}
 		for _, p := range r.amendments[e.Position].Reinstated {
-			r.suspended[p] = false
+			r.setSuspended(e, p, false)
 		}
 		return
 	case e.Kind == "open":
@@ -329,6 +331,7 @@ func (r *replay) apply(e entry) {
 	}
 	payer, payee := processorOf(event.From), processorOf(event.To)
 	for _, party := range slices.Compact([]int{payer, payee}) {
+		r.streams[party] = append(r.streams[party], event)
 		if r.events[party] = append(r.events[party], event); e.HoldUntil != "" || e.Hold != 0 {
 			r.holdEvents[party] = append(r.holdEvents[party], event)
 		}
@@ -340,6 +343,20 @@ func (r *replay) apply(e entry) {
 			r.placed[pair]--
 		}
 	}
+}
+
+// tell puts an event that moves no money into the stream of the processor that it is to.
+func (r *replay) tell(event entry) {
+	event.From, event.Amount = fmt.Sprint(authorityID, ":0"), "0"
+	r.streams[processorOf(event.To)] = append(r.streams[processorOf(event.To)], event)
+}
+
+func (r *replay) setSuspended(amendment entry, processor int, suspended bool) {
+	if r.suspended[processor] != suspended {
+		told := transfer{Key: "0", To: fmt.Sprint(processor, ":0"), terms: terms{Kind: "amend"}}
+		r.tell(entry{transfer: told, Position: amendment.Position, Outcome: "posted", Time: amendment.Time, Suspended: suspended})
+	}
+	r.suspended[processor] = suspended
 }
 
 // event gives an entry as the stream shows it. The end of a hold has the hold's accounts and amount.

@@ -142,7 +142,7 @@ func (e *evidence) readSlots(body, votes []byte) error {
 	return nil
 }
 
-// tip skips one. The top bits of its generation say which of four parts follow.
+// tip skips one. The top bits of its generation say which of five parts follow.
 func (c *cursor) tip() {
 	const earlyDates, memoKeys, credited, revocations, rest = 8 + 8, 4 + 32, 32, 4 + 32, 132
 	generation := c.u64()
@@ -150,6 +150,10 @@ func (c *cursor) tip() {
 		if generation>>(63-i)&1 == 1 {
 			c.take(size)
 		}
+	}
+	if generation>>59&1 == 1 { // who is suspended, and a position
+		c.take(c.u32())
+		c.u64()
 	}
 	c.take(rest)
 }

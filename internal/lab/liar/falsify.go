@@ -88,7 +88,7 @@ func falsify(m wire.Message) wire.Message {
 		return &wire.Holdings{Request: m.Request, Head: m.Head, Amendments: m.Amendments, Archived: 1 << 50, Origin: min(m.Origin, 1), Shared: 1 << 50}
 	case *wire.Status:
 		return &wire.Status{Nonce: m.Nonce}
-	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Part, *wire.MemoKeys, *wire.Revoked, *wire.Chunk, *wire.Shard, *wire.Claims, *wire.Vouchers, *wire.Hashes:
+	case *wire.Receipt, *wire.Blocks, *wire.Manifest, *wire.Part, *wire.MemoKeys, *wire.Revoked, *wire.Tips, *wire.Chunk, *wire.Shard, *wire.Claims, *wire.Vouchers, *wire.Hashes:
 		return garble(m)
 	}
 	return m

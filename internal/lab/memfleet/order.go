@@ -1,6 +1,7 @@
 package memfleet
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -37,6 +38,12 @@ func (f *Fleet) RestartLog() {
 		v.order = &node.Order{Trust: trust, Begun: setup.OrderMark(f.Dir.ValidatorConfig(v.ID), trust.Roster.Hash)}
 		v.Start()
 	}
+}
+
+// Amendment returns one that all founding operators have approved. It follows those that earlier calls have returned.
+func (f *Fleet) Amendment(changes founding.Changes) *ledger.Amendment {
+	f.enacted = f.approved(cmp.Or(f.enacted, ledger.NewRoster(f.Genesis)), changes)
+	return f.enacted.Amendments[len(f.enacted.Amendments)-1]
 }
 
 // approved returns the roster that all founding operators make of another.

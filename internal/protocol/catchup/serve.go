@@ -34,6 +34,8 @@ func Serves(m wire.Message) (request uint64, ok bool) {
 		return m.Request, true
 	case *wire.GetHashes:
 		return m.Request, true
+	case *wire.GetTips:
+		return m.Request, true
 	}
 	return 0, false
 }
@@ -83,6 +85,8 @@ func authorize(disk Disk, from wire.Peer, m wire.Message) error {
 		own = true // it gets only its part, if the protocol can prove that
 	case *wire.GetHashes:
 		own = true // it gets every header anyway
+	case *wire.GetTips:
+		own = processor == ledger.Authority
 	case *wire.GetUpdates:
 		own = m.Processor == processor
 	case *wire.GetPage:
@@ -131,6 +135,12 @@ func read(disk Disk, from wire.Peer, m wire.Message) (wire.Message, error) {
 		return &wire.Page{Request: m.Request, ID: m.ID, Profiles: profiles}, err
 	case *wire.GetUpdates:
 		return readUpdates(disk, m)
+	case *wire.GetTips:
+		block, err := disk.Block(m.Height)
+		if err != nil {
+			return nil, err
+		}
+		return &wire.Tips{Request: m.Request, Tips: block.Tips}, nil
 	case *wire.GetHashes:
 		hashes, err := disk.Hashes(m.Nodes)
 		return &wire.Hashes{Request: m.Request, Hashes: hashes}, err

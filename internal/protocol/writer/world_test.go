@@ -291,7 +291,7 @@ func (w *world) serve(u *user, id ledger.ValidatorID, m wire.Message) {
 		} else if room := w.spare[id]; room > 0 {
 			w.post(id, u, &wire.Booking{Share: room})
 		}
-	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage, *wire.GetHashes:
+	case *wire.GetManifest, *wire.GetChunk, *wire.GetUpdates, *wire.GetPage, *wire.GetHashes, *wire.GetTips:
 		w.post(id, u, catchup.Serve(w.past, wire.Peer{Role: wire.Processor, ID: uint16(u.env.Config.Processor)}, m))
 	case *wire.Poll:
 		w.relay(u, id, m)

@@ -18,6 +18,7 @@ type metrics struct {
 	slots, events     *prometheus.CounterVec
 	sealed            prometheus.Counter
 	turn, fsync, wait prometheus.Histogram
+	presence          presence
 }
 
 func newMetrics(n *node) *metrics {
@@ -107,6 +108,7 @@ func (r readings) collectStatus(s *Status, gauge sample) {
 	gauge("unchecked_shares", "Shares of coded history still to read back or to fetch.", float64(s.Coded.Unchecked))
 	gauge("waiting_volumes", "Volumes of history that are packed, and wait to be coded or vouched for.", float64(s.Coded.Waiting))
 	gauge("safely_coded_height", "The height up to which enough validators have shown their shares.", float64(s.Coded.Safe))
+	r.metrics.presence.collect(gauge, s.Voting)
 	h := r.feed.latest()
 	gauge("last_block_timestamp_seconds", "When the last block came.", float64(h.at.UnixMilli())/1e3)
 	for i := range h.epoch.Plan.Committees {

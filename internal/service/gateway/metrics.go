@@ -30,6 +30,11 @@ func (g *gateway) metrics(registry *prometheus.Registry, read *reads.Service) ht
 		}
 		return 1
 	})
+	flag := func(name, help string, is func() bool) {
+		gauge(name, help, func() uint64 { return map[bool]uint64{true: 1}[is()] })
+	}
+	flag("tidewater_gateway_suspended", "1 if the operators have suspended the processor.", g.view.Suspended)
+	flag("tidewater_gateway_directory_unusable", "1 while the file of --directory cannot be read or is faulty.", g.directory.unusable.Load)
 	gauge("tidewater_gateway_state", "0 learning, 1 standby, 2 writing.", func() uint64 { return uint64(g.client.Progress().State) })
 	gauge("tidewater_gateway_position", "The highest verified position.", func() uint64 { return g.client.Progress().Position })
 	gauge("tidewater_gateway_event_position", "How far events and statements reach.", g.view.History.Position)

@@ -159,7 +159,7 @@ func TestAConsumerThatHasMissedNothingGoesOn(t *testing.T) {
 	}
 	lastUpTo := func(floor uint64) (last uint64) {
 		for _, block := range f.sealer.Blocks {
-			if chunks := chunksOf(newsOf(block), 0); len(chunks) > 0 && block.Header.Position <= floor {
+			if chunks := chunksOf(newsOf(block), 0, 0); len(chunks) > 0 && block.Header.Position <= floor {
 				last = chunks[len(chunks)-1].last
 			}
 		}
@@ -195,7 +195,7 @@ func TestAConsumerGoesOnAfterSkippedBlocksWithoutEvents(t *testing.T) {
 		must(t, s.Append(newsOf(block)))
 	}
 	skipped := newsOf(f.sealer.Seal(f.sealer.Network.Writer(0, 2).Swap))
-	if len(chunksOf(skipped, 0)) != 0 {
+	if len(chunksOf(skipped, 0, 0)) != 0 {
 		t.Fatal("the skipped block has an event")
 	}
 	next := newsOf(f.sealer.Seal(f.writers[1].Bundle(testnet.Transfer(1<<41, "1:1", "0:1", 1))))

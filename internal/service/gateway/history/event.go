@@ -13,11 +13,11 @@ const format = "history 6"
 // chunkBytes is about how much is read to find one event.
 const chunkBytes = 2 << 10
 
-// Event is an entry that moved money from or to the processor, or began or ended a hold to which it is a party.
+// Event is an entry that moved money from or to the processor, or began or ended a hold to which it is a party, or else is a control.
 // Its Bytes are nil.
 type Event = ledger.Logged
 
-// IsEvent reports whether an entry is an event for a processor that has sent it, or is told of it.
+// IsEvent reports whether an entry is an event of money for a processor that has sent it, or is told of it.
 func IsEvent(l *ledger.Logged, p ledger.ProcessorID) bool {
 	if l.Overrules() { // the authority need be no party to the hold that it refuses
 		return p == l.Hold.From.Processor || p == l.Hold.To.Processor
@@ -28,8 +28,8 @@ func IsEvent(l *ledger.Logged, p ledger.ProcessorID) bool {
 // timeBytes begin each chunk: its events are of one block, and so have one time.
 const timeBytes = 8
 
-// chunksOf encodes a block's events.
-func chunksOf(news *client.News, p ledger.ProcessorID) []page {
+// chunksOf encodes the events of a block that follows a position.
+func chunksOf(news *client.News, p ledger.ProcessorID, after uint64) []page {
 	var chunks []page
 	var data []byte
 	var last uint64
@@ -37,10 +37,7 @@ func chunksOf(news *client.News, p ledger.ProcessorID) []page {
 		chunks = append(chunks, page{last, append([]byte(nil), data...)})
 		data = data[:0]
 	}
-	news.Update.EachWithCredits(func(l *ledger.Logged) {
-		if !IsEvent(l, p) {
-			return
-		}
+	eachEvent(news, p, after, func(l *ledger.Logged) {
 		if len(data) == 0 {
 			data = binary.BigEndian.AppendUint64(data, uint64(l.Time))
 		}

@@ -66,7 +66,7 @@ func (v *view) lullAfter(count int) uint64 {
 // show whether the blocks in between had anything for the processor.
 func (v *view) lullUpTo(at client.Cursor) uint64 {
 	switch {
-	case at.Height <= v.Height || at.Tip.Bundles != v.Tip.Bundles || at.Tip.Credits != v.Tip.Credits:
+	case at.Height <= v.Height || at.Tip.Bundles != v.Tip.Bundles || at.Tip.Credits != v.Tip.Credits || at.Tip.Standing.Changed > v.Position:
 		return at.Position
 	case len(v.chunks) > 0:
 		return v.chunks[len(v.chunks)-1].last

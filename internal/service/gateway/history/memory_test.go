@@ -15,7 +15,7 @@ func TestUnsavedEventsTakeAFifthOfAGatewaysMemory(t *testing.T) {
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	for s.tailSize() < 2*s.pace.Records {
-		for _, chunk := range chunksOf(news, 0) {
+		for _, chunk := range chunksOf(news, 0, 0) {
 			s.addToTail(chunk)
 		}
 	}

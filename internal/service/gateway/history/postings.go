@@ -64,6 +64,10 @@ func (s *Store) changes(e *Event, change func(list uint32, amount int64)) {
 
 // post applies an event to the running balances, and appends its postings.
 func (s *Store) post(postings []posting, e *Event) []posting {
+	if !IsEvent(e, s.processor) {
+		s.sinceCopy++
+		return postings
+	}
 	had := len(postings)
 	postings = s.count(postings, e)
 	s.changes(e, func(list uint32, amount int64) {

@@ -17,7 +17,7 @@ func (v *view) next(after uint64) (first Event, found bool, err error) {
 	return first, found, err
 }
 
-// Event returns the event at a position, if the history has one there.
+// Event returns the event of money at a position, if the history has one there.
 func (s *Store) Event(position uint64) (Event, bool, error) {
 	v := s.view()
 	if !v.proved {
@@ -30,7 +30,7 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 	if err != nil {
 		return Event{}, false, s.failed(err)
 	}
-	return e, found && e.Position == position, nil
+	return e, found && e.Position == position && IsEvent(&e, s.processor), nil
 }
 
 // WithReference returns up to limit events that have a reference, after a position. Their lines have no balances.

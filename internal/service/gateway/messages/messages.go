@@ -114,9 +114,10 @@ func (s *Service) parse(ctx context.Context, who *admission.Share, data []byte, 
 		return nil, p
 	}
 	defer who.GiveBack(parsers, 1)
-	message, fault := s.scheme.Read(data, now.Add(time.Since(began)))
+	scheme := s.routed()
+	message, fault := scheme.Read(data, now.Add(time.Since(began)))
 	if fault != nil {
-		return s.scheme.Identify(data, now, fault), api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
+		return scheme.Identify(data, now, fault), api.Problemf(api.InvalidMessage, "%s", fault.Reason).At(fault.Path)
 	}
 	return message, nil
 }

@@ -156,7 +156,7 @@ func TestATokensMessagesWaitForTheirTurnToBeRead(t *testing.T) {
 	busy, other := oneParser(), oneParser()
 	busy.Take(admission.SmallParsers, 1)
 	other.Take(admission.Parsers, 1) // by a large message, for which a small one does not wait
-	g := &Service{View: new(view.View)}
+	g := &Service{routes: func() *Routes { return new(Routes) }, View: new(view.View)}
 	g.Genesis = testnet.New(testnet.Shape{}).Genesis
 	ctx, cancel := context.WithTimeout(call.Begin(t.Context()), 0)
 	defer cancel()
@@ -176,7 +176,7 @@ func TestTheWaitForATurnIsNotTakenFromAPaymentsTimeLimit(t *testing.T) {
 		<CdtTrfTxInf><PmtId><EndToEndId>E</EndToEndId><TxId>T</TxId></PmtId><IntrBkSttlmAmt Ccy="EUR">1</IntrBkSttlmAmt>
 		<DbtrAcct><Id><Othr><Id>0:1</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>1:1</Id></Othr></Id></CdtrAcct>
 		</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`
-	g := &Service{View: new(view.View), scheme: iso20022.Scheme{Currency: iso20022.Currency{Code: "EUR"}, TimeLimit: 20 * time.Second}}
+	g := &Service{routes: func() *Routes { return new(Routes) }, View: new(view.View), scheme: iso20022.Scheme{Currency: iso20022.Currency{Code: "EUR"}, TimeLimit: 20 * time.Second}}
 	synctest.Test(t, func(t *testing.T) {
 		who := oneParser()
 		who.Take(admission.SmallParsers, 1)

@@ -21,7 +21,8 @@ type Service struct {
 	payments *payments.Service
 	memos    *memos.Keyring
 	escrow   *escrow.Service
-	scheme   iso20022.Scheme
+	scheme   iso20022.Scheme // without a directory: see routed
+	routes   func() *Routes
 
 	settlement []api.AccountRange
 	backlog    sync.Map // a set of queuedName
@@ -30,10 +31,8 @@ type Service struct {
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
 // the directory lists for it.
-func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []api.AccountRange, directory iso20022.Directory, dataDir string) *Service {
-	scheme := iso20022.SchemeOf(v.Genesis)
-	scheme.Directory = directory
-	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: scheme, settlement: settlement}
+func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []api.AccountRange, routes func() *Routes, dataDir string) *Service {
+	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: iso20022.SchemeOf(v.Genesis), routes: routes, settlement: settlement}
 	s.old.turn, s.old.file = make(chan struct{}, 1), filepath.Join(dataDir, "old-payments")
 	return s
 }

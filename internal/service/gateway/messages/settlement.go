@@ -15,15 +15,31 @@ import (
 // This file keeps a bank from crediting a customer for money that has gone to somebody else. The payer chooses CdtrAgtAcct,
 // and only the payee's processor knows which of its accounts are its own.
 
+// Routes is a directory, with the hash of its file. It never changes.
+type Routes struct {
+	Banks  iso20022.Directory
+	SHA256 string
+}
+
+// routed returns the scheme with the present directory. One message is read by one directory.
+func (s *Service) routed() *iso20022.Scheme {
+	scheme := s.scheme
+	scheme.Directory = s.routes().Banks
+	return &scheme
+}
+
 // Directory answers with the banks to which the gateway routes payments.
 func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Directory], error) {
 	d := api.Directory{Currency: s.scheme.Currency.Code, Digits: s.scheme.Currency.Digits, TimeLimit: s.scheme.TimeLimit.Milliseconds()}
 	if earliest, _, known := s.Client.LogTimeRange(); known {
 		d.Time = earliest.UTC()
 	}
-	for _, bic := range slices.Sorted(maps.Keys(s.scheme.Directory)) {
-		d.Banks = append(d.Banks, api.Bank{BIC: bic, Account: s.scheme.Directory[bic]})
+	routes, suspended := s.routes(), s.Client.Progress().Suspended
+	for _, bic := range slices.Sorted(maps.Keys(routes.Banks)) {
+		account := routes.Banks[bic]
+		d.Banks = append(d.Banks, api.Bank{BIC: bic, Account: account, Suspended: suspended.Has(account.Processor)})
 	}
+	d.SHA256 = routes.SHA256
 	return &call.Answer[api.Directory]{Body: d}, nil
 }
 
@@ -32,7 +48,7 @@ func (s *Service) misdirected(p *iso20022.Payment) bool {
 	if !p.ThroughAgent() {
 		return false
 	}
-	if right, decided := s.scheme.Directory.Judge(p); decided {
+	if right, decided := s.routes().Banks.Judge(p); decided {
 		return !right
 	}
 	return !slices.ContainsFunc(s.settlement, func(r api.AccountRange) bool {

@@ -262,7 +262,7 @@ func (s *Service) Status(ctx context.Context, _ *struct{}) (*call.Answer[api.Hea
 		Processor: s.Processor, Network: s.Network, State: p.State.String(), Position: max(p.Position, s.Writers.Answered()), EventPosition: events,
 		Generation: p.Generation, Accounts: p.Accounts, Pending: p.Pending,
 		HorizonPosition: s.History.Floor(), Time: call.TimeOf(s.History.Cursor().Time), Current: s.CheckCurrent() == nil,
-		Limits: admission.LimitsOf(ctx),
+		Suspended: s.Suspended(), Limits: admission.LimitsOf(ctx),
 	}}, nil
 }
 
@@ -287,10 +287,13 @@ func (s *Service) Alive(context.Context, *struct{}) (*call.Answer[string], error
 	return &call.Answer[string]{Body: "alive"}, nil
 }
 
-// Ready succeeds if the gateway is current, and can use its token file.
+// Ready succeeds if the gateway is current, and can use its token file. A suspended one says so, but is still needed for reads and refusals.
 func (s *Service) Ready(context.Context, *struct{}) (*call.Answer[string], error) {
 	if p := cmp.Or(s.Gate.Check(), s.CheckCurrent()); p != nil {
 		return nil, p
+	}
+	if s.Suspended() {
+		return &call.Answer[string]{Body: "suspended"}, nil
 	}
 	return &call.Answer[string]{Body: "ready"}, nil
 }

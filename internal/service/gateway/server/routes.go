@@ -61,6 +61,8 @@ func (s *Server) routes(r router) {
 	get(read, "/v1/accounts/{account}/profile", "getProfile", "Read what an account was opened with", s.Reads.Profile)
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", s.Reads.Balances)
 	get(read, "/v1/position", "getPosition", "Read the sums of all your balances, and of your open holds", s.Reads.Totals)
+	get(read, "/v1/participants", "listParticipants",
+		"List the processors, and who is suspended; the clearing authority also gets their totals", s.Reads.Participants)
 	get(read, "/v1/anchor", "getAnchor", "Read the roster that this gateway trusts, for your own verifiers", s.Reads.Anchor)
 	get(read, "/v1/holds", "listHolds", "List the open holds that you have placed, or have to answer", s.Reads.Holds)
 	get(read, "/v1/accounts/{account}/statement", "getStatement",
@@ -71,7 +73,7 @@ func (s *Server) routes(r router) {
 		"Wait for the next message to you: a pacs.008, pacs.004, camt.056 or camt.029", s.Messages.Deliver)
 	get(read, "/v1/iso20022/directory", "getDirectory", "Read the currency, and the banks that payments are routed to", s.Messages.Directory)
 	get(read, events.Path, "streamEvents",
-		"Follow every debit, credit and hold, in order and without gaps", s.Events.Events)
+		"Follow every debit, credit, hold, embargo and suspension, in order and without gaps", s.Events.Events)
 	get(read, "/v1/status", "getStatus", "Describe the gateway", s.Reads.Status)
 
 	post[api.Openings](administer, "/v1/accounts", "openAccounts", "Open accounts", s.Payments.Submitter(forms.Openings))

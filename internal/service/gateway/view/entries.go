@@ -54,6 +54,7 @@ func (v *View) EventOf(e *history.Event, earlier *Earlier) api.Event {
 		event.From, event.To, event.Amount, event.Hold = e.Hold.From, e.Hold.To, e.Hold.Settled(&e.Entry), e.Hold.Position
 		event.Released, event.ByAuthority = e.Hold.Amount-event.Amount, e.Overrules()
 	}
+	v.showControl(e, &event)
 	if shown := client.StorableReference(event.Reference); shown != event.Reference {
 		event.Reference, event.ReferenceHex = shown, hex.EncodeToString([]byte(event.Reference))
 	}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mounted"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
+)
+
+// directoryEvery is how often the directory's file is read. A change counts once two readings agree, so that half a copy routes nothing.
+const directoryEvery = time.Second
+
+// directory is the last sound text of Config.DirectoryFile.
+type directory struct {
+	file     mounted.File
+	routes   atomic.Pointer[messages.Routes]
+	unusable atomic.Bool
+}
+
+func openDirectory(path string) (*directory, error) {
+	d := &directory{file: mounted.File{Path: path}}
+	if d.routes.Store(new(messages.Routes)); path == "" {
+		return d, nil
+	}
+	text, err := d.file.Read()
+	if err == nil {
+		_, err = d.take(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the directory %s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *directory) take(text string) (changed bool, _ error) {
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
+	if hash == d.routes.Load().SHA256 {
+		return false, nil
+	}
+	banks, err := iso20022.ParseDirectory([]byte(text))
+	if err == nil {
+		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash})
+	}
+	return err == nil, err
+}
+
+// watchDirectory takes up changes until ctx ends. While the file is unusable, payments go by its last sound text.
+func (g *gateway) watchDirectory(ctx context.Context) {
+	d, remind, before := g.directory, rate.Sometimes{Interval: remindEvery}, ""
+	for tick := time.Tick(directoryEvery); d.file.Path != ""; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		text, err := d.file.Read()
+		if text != before {
+			before = text
+			continue
+		}
+		changed := false
+		if err == nil {
+			changed, err = d.take(text)
+		}
+		if d.unusable.Store(err != nil); err != nil {
+			remind.Do(func() {
+				g.Logger.Error("the directory is unusable, so payments are routed by its last sound text", "file", d.file.Path, "error", err)
+			})
+		} else if now := d.routes.Load(); changed {
+			g.Logger.Info("the directory has changed", "banks", len(now.Banks), "sha256", now.SHA256)
+		}
+	}
+}
