@@ -165,6 +165,9 @@ func run(ctx context.Context, out *output, args []string) error {
 	if err != nil {
 		return err
 	}
+	if len(args) > 0 && args[0] == "help" {
+		args = append(args[1:len(args):len(args)], "--help")
+	}
 	parsed, err := parser.Parse(args)
 	if err == nil {
 		err = checkAsGiven(parsed, args)

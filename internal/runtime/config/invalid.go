@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -40,7 +41,11 @@ func CheckAddress(address string) error {
 
 // MakeDataDir makes sure that a path is a folder that this process can write. A full or failing disk is no error of configuration.
 func MakeDataDir(path string) error {
-	err := durable.MkdirAll(path, 0o700)
+	// Root may make it for a service's user, who must be able to pass through the folders above it.
+	err := durable.MkdirAll(filepath.Dir(filepath.Clean(path)), 0o755)
+	if err == nil {
+		err = durable.MkdirAll(path, 0o700)
+	}
 	if err == nil {
 		if err = unix.Access(path, unix.W_OK); err == nil {
 			return nil

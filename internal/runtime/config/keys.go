@@ -125,7 +125,9 @@ func isPrivate(mode fs.FileMode, owner, reader int) bool {
 // ReadSecret reads up to limit bytes of a file of some kind, and refuses one that is not private.
 func ReadSecret(kind, path string, limit int64) ([]byte, error) {
 	f, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("reading a %s: %w; if it is root's, give it this user's group and the mode 440", kind, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("reading a %s: %w", kind, err)
 	}
 	defer f.Close()

@@ -6,6 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // amend logs an amendment through a gateway, and returns its result.
@@ -144,4 +148,24 @@ func TestANewBankIsReachableWithoutARestart(t *testing.T) {
 		n.amend(t, b.payer, founding.Changes{Suspend: []ledger.ProcessorID{1}})
 		want(t, "the banks", fmt.Sprint(read[api.Directory](t, b.payer, "/v1/iso20022/directory").Banks), "[{HARBNL2A 0:90 false} {QUAYIE2D 1:90 true}]")
 	})
+}
+
+func TestAGatewayThatStartsBeforeItsProcessorJoinsRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	n, dir := start(t), t.TempDir()
+	e2e.Run(t, "keygen", "processor", "dune", "--genesis", n.Dir.Genesis(), "--dir", dir).Must(t)
+	like := n.Gateways[0]
+	like.Command = slices.DeleteFunc(slices.Clone(like.Command), func(word string) bool { return strings.HasPrefix(word, "--settlement-account") })
+	early := n.another(t, &like, "--processor=2", "--key-file", filepath.Join(dir, "processor-dune.key"))
+	var log []byte
+	e2e.Eventually(t, "its warning", func() bool {
+		log, _ = os.ReadFile(early.Log)
+		return strings.Contains(string(log), "A new one is admitted")
+	})
+	if strings.Contains(string(log), "may be missing") || !regexp.MustCompile("WARN.*A new one is admitted").Match(log) {
+		t.Errorf("it logs:\n%s", log)
+	}
+	n.enact(t, 0, "--add", filepath.Join(dir, "descriptor.json"))
+	awaitPath(t, callerOf(early), "/readyz")
+	want(t, "the participants", participants(t, callerOf(early), 0), "0 false <nil> <nil>, 1 false <nil> <nil>, 2 false <nil> <nil>")
 }

@@ -14,11 +14,15 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-// TestSchemesGuide runs each command of the guide. What it prints must be the text after it, but for white space, and
+func TestSchemesGuide(t *testing.T) { followGuide(t, "scheme.md") }
+
+func TestTheAuthoritysGuide(t *testing.T) { followGuide(t, "authority.md") }
+
+// followGuide runs each command of a guide. What it prints must be the text after it, but for white space, and
 // with anything in place of an ellipsis.
-func TestSchemesGuide(t *testing.T) {
+func followGuide(t *testing.T, name string) {
 	t.Parallel()
-	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "scheme.md"))
+	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", name))
 	check(t, err)
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
