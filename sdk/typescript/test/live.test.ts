@@ -236,6 +236,12 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.deepEqual(outcomes(await authority.embargo([{ key: newKey(), account: "1:2", frozen: false }])), ["posted"]);
   });
 
+  test("only the authority's list of participants has totals", async () => {
+    const [all, own] = [await new Gateway(network.processes.authority).participants(), await payee.participants()];
+    assert.equal(all.participants[1]?.total, (await payee.totals()).total);
+    assert.deepEqual(own.participants[1], { processor: 1, name: "processor-1", suspended: false });
+  });
+
   test("a permit lets a frozen account's money out, and the account is then closed", async () => {
     const [opened] = await payee.open([{ key: newKey() }]);
     const account = opened!.account!;
