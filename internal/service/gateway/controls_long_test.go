@@ -85,7 +85,8 @@ func TestTheAuthorityCleansUpAfterATheft(t *testing.T) {
 		want(t, "the refusal of a suspended processor's hold", outcomesOf(resolve(t, authority, answerTo(5, long, api.Refuse))), "released")
 		last := pay(t, b.payer, transfer(5, "0:2", "1:2", 1), transfer(6, "0:2", "65535:0", 100_000))
 		want(t, "its payments", outcomesOf(last), "suspended posted")
-		want(t, "the authority's own events go on", eventsOf(t, authority, "65535:0", 0, 1)[0].Position, last[1].Position)
+		own := eventsOf(t, authority, "65535:0", 0, 2)
+		want(t, "the authority's own events go on", fmt.Sprint(own[0].Kind, own[1].Position), fmt.Sprint(ledger.Embargo, last[1].Position))
 		for _, c := range []*api.Caller{b.payer, b.payee, authority} {
 			want(t, "the open holds", len(read[api.Holds](t, c, "/v1/holds?min_position=%d", last[1].Position).Holds), 0)
 		}
