@@ -21,7 +21,7 @@ const (
 	costRatio     = 5
 )
 
-// These are in rounds. A block is coded up to an epoch and a quarter after its seal, and must count for its own rate.
+// These are in rounds. A network that codes a block does so up to an epoch and a quarter after its seal, and that must count for its own rate.
 const (
 	costEpoch    = 16
 	costSettling = costEpoch * 3 / 2
@@ -29,7 +29,7 @@ const (
 )
 
 type benchCostCommand struct {
-	Dir     devnet.Dir    `help:"A running network's folder. Without one, it starts 16 validators with 150 million accounts, in 24 GB."`
+	Dir     devnet.Dir    `help:"A running network's folder. Without one, it starts 12 validators with 150 million accounts, in 20 GB."`
 	Round   time.Duration `default:"250ms" help:"The round of the network that it starts. 250ms needs six cores, and twice as long needs half."`
 	Periods int           `default:"2" help:"How often to send at the low rate and then at the high one, for 56 rounds each."`
 	Holds   bool          `help:"Measure a hold with its acceptance, and not a transfer."`
@@ -45,11 +45,12 @@ func (c *benchCostCommand) Validate() error {
 }
 
 // shape has each validator receive and relay about as one of 32 × 30 does. Wide batches travel whole among four, as nearly
-// all do in that fleet, and with short epochs a checkpoint is always being scanned.
+// all do in that fleet, and with short epochs a checkpoint is always being scanned. Twelve are too few to code their
+// history. Sixteen would, but each would store half of it, which costs far more than a fleet's coding.
 func (c *benchCostCommand) shape() devnet.Shape {
-	four := new(int64(4))
+	three := new(int64(3))
 	return devnet.Shape{
-		Committees: four, CommitteeSize: four, Wave: four, Round: &c.Round, Epoch: new(costEpoch * c.Round), CheckpointEpochs: new(int64(1)),
+		Committees: three, CommitteeSize: new(int64(4)), Wave: three, Round: &c.Round, Epoch: new(costEpoch * c.Round), CheckpointEpochs: new(int64(1)),
 		Processors: new(int64(60)), Accounts: new(int64(150_000_000)),
 		BatchBytes: new(int64(2 * ledger.MaxBatchBytes)), BatchWork: new(int64(2 * ledger.MaxBatchBytes)),
 	}
