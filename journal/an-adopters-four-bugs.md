@@ -11,6 +11,8 @@ A model that tried the ledger as a new scheme would found these.
 | A joiner's early gateway logged that payments may be missing | A refused key had one message | A processor that the client's roster lacks gets its own, as a warning |
 | `tidewater help` was an error, and `send` named three of seven messages | | Both are mended |
 
+Under a real systemd, in an emulated machine, the package then ran four validators, a gateway and a console by the guide's commands. They paid, rotated the key, and came back after SIGKILL. No test repeats that.
+
 No program changes a key's owner by itself. Making every key of `/etc/tidewater` readable by the service would include an operator's.
 A new column for amendments would have broken every table that loads the export, and every file that is being continued.
 

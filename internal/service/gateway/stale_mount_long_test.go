@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/deputy"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // spendAt pays from 0:66 under a fresh dated key, which a deputy would take.
@@ -74,9 +76,19 @@ func TestARevocationReachesAStaleMountWhateverBlocksItsGatewayReads(t *testing.T
 		time.Sleep(2 * deputy.Horizon)
 
 		all["learning"].Delay(200 * time.Millisecond)
+		// This one is cut off for so long that the payment goes to its deputy. It may call that pending, and must never send it.
+		cut := n.Gateway(0, gateway.Config{TokenFile: inside, Standby: true})
+		time.AfterFunc(4*time.Second, cut.HoldDialled())
+		awaitPath(t, cut.Caller, "/healthz")
+		e2e.Eventually(t, "the refusal", func() bool { _, err := spendAt(t, cut, stolen); return isUnauthenticated(err) })
+		if log, _ := os.ReadFile(cut.Log); !bytes.Contains(log, []byte("taking fresh dated keys")) {
+			t.Error("the gateway that was cut off has had no deputy")
+		}
+		all["cut off"] = cut
+
 		var last uint64
 		for name, g := range all {
-			if name != "running" {
+			if name != "running" && g != cut {
 				g.Start()
 				awaitPath(t, g.Caller, "/healthz")
 			}
