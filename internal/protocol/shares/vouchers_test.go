@@ -275,6 +275,22 @@ func TestOneLyingCoderMakesNobodyCode(t *testing.T) {
 	}
 }
 
+func TestRivalHashesAreCheckedOnlyIfTheyHaveMoreVouchers(t *testing.T) {
+	own := canon.Hash{1}
+	held := &tally{coders: make([]ledger.ValidatorID, 16), own: own}
+	held.narrow, held.wide = panels(16)
+	held.begin([]canon.Hash{own, {2}}, canon.Hash{2})
+	held.add(wire.Voucher{Seat: 0})
+	held.add(wire.Voucher{Seat: 1})
+	rival := wire.Tally{Hashes: []canon.Hash{own, {3}}}
+	rival.Digest = wire.DigestOf(rival.Hashes)
+	for seat, want := range []int{0, 0, 3} {
+		if rival.Vouchers = append(rival.Vouchers, wire.Voucher{Seat: uint16(seat)}); len(held.news(rival, 2)) != want {
+			t.Errorf("against two vouchers, it would check %d of %d", len(held.news(rival, 2)), seat+1)
+		}
+	}
+}
+
 // The shards of liars are named by hashes that only the panel has worked out.
 func TestARepairSucceedsWhenEveryTwinLies(t *testing.T) {
 	f := vouchingFleet(t, 4, 7, ledger.LatestProtocol)

@@ -225,10 +225,19 @@ func TestNothingIsBoundWhileTheFolderMayGoBackToAnEarlierProgram(t *testing.T) {
 }
 
 func TestNoRestartHidesRotInATome(t *testing.T) {
+	t.Run("a descriptor", func(t *testing.T) { rotInATome(t, func(r row) uint64 { return r.from + valueHeaderBytes }) })
+	t.Run("a share", func(t *testing.T) { rotInATome(t, func(r row) uint64 { return r.to - 1 }) })
+}
+
+func rotInATome(t *testing.T, at func(row) uint64) {
 	fs := boundDisk(t)
 	data := readFile(t, fs, firstTome)
-	data[len(data)/2]++
-	writeFile(t, fs, firstTome, data)
+	var r row
+	must(t, decodeValues(firstTome, bytes.NewReader(data), 500*rowBytes, 501*rowBytes, &r))
+	data[at(r)]++
+	file, err := options(fs).FS.Edit(firstTome) // in place and synced, so that the rest of it outlasts the loss of power
+	must(t, err)
+	must(t, errors.Join(errorOf(file.WriteAt(data, 0)), file.SyncData(), file.Close()))
 	k := twoTomes().keep(t, dir, options(fs), 0)
 	k.silent = true
 	k.until(t, "the start", k.complete)
