@@ -13,6 +13,7 @@ In a validator that voted, two keepers could each take a quarter of its one thre
 | In a validator | Coding, serving other validators, backfill and the scrub share one budget (`internal/runtime/spare`). Those that have work get equal parts |
 | | The budget is half of the machine's idle cores, from an eighth of a thread to three quarters of each. It falls to the least as blocks come late |
 | | A slice waits while the loop has work, for as long as the least budget allows |
+| | A voter that lacks one of the last 16 blocks is served at once. Those that cannot vote yet get at least a quarter of a thread |
 | On a machine | A validator that replays or restores gives way much as [one that starts](yielding-starts.md), down to a third of a core, in place of a niceness of 6. Its pace is then hardly held back: eight times the log, and 48 MiB/s |
 | On a link | A fetcher has at most 4 MiB under way, and late blocks lower the budget whatever made them late. Nothing measures a link itself |
 

@@ -11,7 +11,7 @@ import (
 )
 
 // work runs jobs with slices of some lengths for ten seconds on one thread, and returns the share of the time that each had.
-func work(t *testing.T, b *Budget, slices ...time.Duration) []float64 {
+func work(t *testing.T, b *Budget, floor float64, slices ...time.Duration) []float64 {
 	const length = 10 * time.Second
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	ctx, cancel := context.WithTimeout(t.Context(), length)
@@ -20,7 +20,7 @@ func work(t *testing.T, b *Budget, slices ...time.Duration) []float64 {
 	var jobs sync.WaitGroup
 	for i, slice := range slices {
 		jobs.Go(func() {
-			for job := b.Job(); job.Await(ctx) == nil; shares[i] += float64(slice) / float64(length) {
+			for job := b.JobWithFloor(floor); job.Await(ctx) == nil; shares[i] += float64(slice) / float64(length) {
 				began := time.Now()
 				time.Sleep(slice)
 				job.Did(began, time.Now())
@@ -34,10 +34,10 @@ func work(t *testing.T, b *Budget, slices ...time.Duration) []float64 {
 func TestJobsShareWhatLiveWorkLeavesAndNeverGetNothing(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		idle, lateness float64
-		live           bool
-		slices         []time.Duration
-		each           float64
+		idle, lateness, floor float64
+		live                  bool
+		slices                []time.Duration
+		each                  float64
 	}{
 		"an idle machine":        {idle: 2, slices: []time.Duration{2 * ms}, each: mostShare},
 		"a busy one":             {idle: 0.5, slices: []time.Duration{2 * ms}, each: 0.25},
@@ -45,6 +45,7 @@ func TestJobsShareWhatLiveWorkLeavesAndNeverGetNothing(t *testing.T) {
 		"a late log":             {idle: 2, lateness: 1, slices: []time.Duration{2 * ms}, each: leastShare},
 		"live work without end":  {idle: 2, live: true, slices: []time.Duration{2 * ms}, each: leastShare},
 		"long and short slices":  {idle: 0.5, slices: []time.Duration{ms / 10, 2 * ms, 20 * ms}, each: 0.25 / 3},
+		"a floor of their own":   {floor: 0.25, lateness: 1, live: true, slices: []time.Duration{ms, 5 * ms}, each: 0.25},
 		"several that get least": {live: true, slices: []time.Duration{ms, 5 * ms}, each: leastShare / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +53,7 @@ func TestJobsShareWhatLiveWorkLeavesAndNeverGetNothing(t *testing.T) {
 				b := Measuring(func() float64 { return c.idle })
 				b.SetLateness(c.lateness)
 				b.SetLive(c.live)
-				for _, share := range work(t, b, c.slices...) {
+				for _, share := range work(t, b, c.floor, c.slices...) {
 					if math.Abs(share-c.each) > c.each/10 {
 						t.Errorf("a job had %.3f of the time, and not %.3f", share, c.each)
 					}
