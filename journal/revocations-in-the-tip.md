@@ -24,5 +24,5 @@ The list has room for 16,384, as a book's retired keys take 128 KiB. A stolen to
 
 The folder `revoked` stays, since a gateway gives out stored events before it has reached the log.
 
-**Tests.** `TestARevocationReachesAStaleMountWhateverBlocksItsGatewayReads` has a real mount whose link has moved, and gateways that run, were away, and were wiped with and without a horizon.
+**Tests.** `TestARevocationReachesAStaleMountWhateverBlocksItsGatewayReads` has a real mount whose link has moved, and gateways that run, were away, and were wiped with and without a horizon. One has a deputy, though its own client may be the first to learn the revocation.
 `TestAWriterThatSkipsARevocationsBlockSendsNothingOfThatUser` has validators lie about the list and withhold it. `TestRevocationsAreListedFromProtocol6AndUpToTheLimit` and `TestProtocol5PromisesNoRevocation` have the edges.

@@ -8,7 +8,7 @@ Metrics called a rejection `committed`, a suspended gateway said `ready`, and th
 ## Outcomes
 
 They are counted from the verified feed. Counting answers would count each retry, and would miss a lapse for which nobody waits, which is the payee's whole failure.
-It costs a gateway one more pass over its entries, which was not measured by itself. A label for the counterparty was left out: metrics need no token, and it would make 60 times as many series.
+It costs a gateway one more pass over its entries: 39 ns each in one run, or about 1% of its 4 µs for a transfer. A label for the counterparty was left out: metrics need no token, and it would make 60 times as many series.
 One ratio over all payments would let busy transfers hide every instant payment, so each flow has its own.
 
 ## The margin
@@ -39,6 +39,9 @@ It thereby learns that block's secret, which salts only tips and lapses. The aud
 
 It is read every second, and a change counts once two readings agree. A file that is cut at a row's end is a sound directory, and a missing bank spends identifiers with `AC01`.
 An unusable file leaves the last sound text in force, unlike a token file, since a stale route grants nothing and the payee checks it.
+
+**Tried again.** The same five minutes ran on a founded network of seven validators, with a Prometheus server that scraped one of them and three gateways.
+`FleetMarginGone`, `ProcessorSuspended` and each gateway's `PaymentsFailing` fired. `FleetMarginLow` was pending too, for want of a bracket. A newly listed bank was routed with no restart.
 
 **Tests.** `TestSilentFailuresPage` plays those minutes with whole programs, scrapes them, and has Prometheus evaluate the shipped rules.
 `TestEveryoneIsToldOfASuspensionAtItsPosition`, `TestASuspensionOutlastsTheSwitchToProtocol6`, `TestTotalsRestOnNoValidatorsWordAndGoOnlyToTheAuthority` and `TestANewBankIsReachableWithoutARestart` have the rest.

@@ -29,7 +29,7 @@ groups:
           action: Stop all maintenance. tidewater_validator_absent names those that have not voted, so call their operators.
 
       - alert: FleetMarginLow
-        expr: min(last_over_time(tidewater_fleet_absent[3m])) >= max(last_over_time(tidewater_fleet_margin[3m])) > 0
+        expr: min(last_over_time(tidewater_fleet_absent[3m])) >= (max(last_over_time(tidewater_fleet_margin[3m])) > 0)
         for: 10m
         labels: {severity: ticket}
         annotations:

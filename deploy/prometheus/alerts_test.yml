@@ -102,6 +102,7 @@ tests:
       - {series: 'tidewater_gateway_entries_total{instance="g", status="refused"}', values: *rising}
       - {series: 'tidewater_gateway_ready{instance="g"}', values: *zero}
       - {series: 'tidewater_fleet_margin{instance="a"}', values: *zero}
+      - {series: 'tidewater_fleet_absent{instance="a"}', values: *one}
       - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="lapsed"}', values: *rising}
       - {series: 'tidewater_gateway_outcomes_total{instance="g", flow="sent_hold", outcome="posted"}', values: *zero}
       - {series: 'tidewater_gateway_suspended{instance="g"}', values: *one}
