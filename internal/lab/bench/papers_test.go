@@ -19,7 +19,8 @@ func TestAPayeeNoticesAnyChangeOfAPayment(t *testing.T) {
 		t.Fatal(fault, sent)
 	}
 	read := &sent.Transactions[0]
-	message, err := scheme.CreditTransfer(&iso20022.Payment{Logged: ledger.Logged{Entry: read.Entry, Position: 9}, UETR: read.Entry.Key, Details: read.Details})
+	details, _ := iso20022.DecodeDetails(read.Details.Encode())
+	message, err := scheme.CreditTransfer(&iso20022.Payment{Logged: ledger.Logged{Entry: read.Entry, Position: 9}, UETR: read.Entry.Key, Details: details})
 	if got, wrong := p.checkDelivery(message, 1); err != nil || wrong != nil || got != (status{uetr: read.Entry.Key, position: 9}) {
 		t.Fatal(got, err, wrong)
 	}

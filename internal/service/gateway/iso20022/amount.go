@@ -3,7 +3,6 @@ package iso20022
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -25,19 +24,24 @@ const (
 // CurrencyOf returns a network's currency.
 func CurrencyOf(c ledger.Currency) Currency { return Currency{c.Letters(), c.Digits()} }
 
-var decimalForm = regexp.MustCompile(`^\+?([0-9]*)(?:\.([0-9]*))?$`)
+// splitDecimal returns the digits before and after a number's point. There may be none.
+func splitDecimal(text string) (whole, fraction string, valid bool) {
+	const digits = "0123456789"
+	whole, fraction, _ = strings.Cut(strings.TrimPrefix(text, "+"), ".")
+	return whole, fraction, strings.Trim(whole, digits) == "" && strings.Trim(fraction, digits) == ""
+}
 
 // parse turns a decimal into minor units. It never rounds.
 func (c Currency) parse(text string) (int64, error) {
-	parts := decimalForm.FindStringSubmatch(strings.TrimSpace(text))
-	if parts == nil {
+	whole, fraction, valid := splitDecimal(strings.TrimSpace(text))
+	if !valid {
 		return 0, fmt.Errorf("%.40q is not a decimal number", text)
 	}
-	fraction := strings.TrimRight(parts[2], "0")
+	fraction = strings.TrimRight(fraction, "0")
 	if len(fraction) > c.Digits {
 		return 0, fmt.Errorf("%.40q has more than the %d decimal digits of %s", text, c.Digits, c.Code)
 	}
-	units, err := strconv.ParseInt(parts[1]+fraction+strings.Repeat("0", c.Digits-len(fraction)), 10, 64)
+	units, err := strconv.ParseInt(whole+fraction+strings.Repeat("0", c.Digits-len(fraction)), 10, 64)
 	if err != nil || units == 0 || units >= tooLarge {
 		return 0, fmt.Errorf("%.40q is zero, or too large", text)
 	}

@@ -32,6 +32,7 @@ func grouped(transactions, groups []node) (all []answering) {
 	for _, group := range groups {
 		byID[group.quiet().at("OrgnlMsgId").word()], tallies[group.element] = group, map[string]int{}
 	}
+	all = make([]answering, 0, len(transactions))
 	add := func(sent, group node) {
 		a := answering{sent.quiet(), group.quiet(), tallies[group.element]}
 		if all = append(all, a); group.present() {
@@ -62,7 +63,7 @@ func grouped(transactions, groups []node) (all []answering) {
 }
 
 func (r *reader) answer(n node, a *answering) Transaction {
-	group := node{a.group.element, r.group, n.fault}
+	group := nodeAt(a.group.element, r.group, n.fault)
 	t := r.original(n, group)
 	t.Original.takePosition(n, "ClrSysRef") // in a return, that would be the return's own
 	status, all := n.at("TxSts").or(group.at("GrpSts")), group.at("GrpSts")
@@ -93,10 +94,10 @@ func (r *reader) answer(n node, a *answering) Transaction {
 	if slices.Contains(qualified, status.word()) {
 		more = append(more, leaf("StsRsnInf/Rsn/Prtry", status.word()))
 	}
-	t.Details.root = r.carry(n, more...)
+	t.Details = r.carry(n, more...)
 	for _, name := range []string{"StsRsnInf", "ChrgsInf"} {
 		if kind == 0 && t.Details.root.child(name) != nil {
-			node{nil, n.path + "/" + name, n.fault}.failf("%s only asks for the status, so the payer would not get this; leave it out", status.word())
+			n.below(name).failf("%s only asks for the status, so the payer would not get this; leave it out", status.word())
 		}
 	}
 	return t
@@ -104,6 +105,9 @@ func (r *reader) answer(n node, a *answering) Transaction {
 
 // checkCount holds a number of payments and their sum against the answers that there are for them.
 func (r *reader) checkCount(o *Original, count, sum node, answered int) {
+	if !count.present() && !sum.present() {
+		return
+	}
 	if claimed, err := strconv.Atoi(count.word()); count.present() && (err != nil || claimed != answered) {
 		count.failf("this report answers %d such payments", answered)
 	}
@@ -129,7 +133,7 @@ func (t *Transaction) Answering(s *Scheme, p *Payment) *Fault {
 		t.Details.root.take("OrgnlTxRef")
 		t.Details.root.add(branch("OrgnlTxRef", news...))
 	}
-	fault := checkSize(t.Details.root)
+	_, fault := encodeWithin(t.Details.root)
 	if fault != nil {
 		fault.Path = "TxInfAndSts" + fault.Path
 	}

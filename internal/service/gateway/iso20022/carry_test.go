@@ -233,7 +233,8 @@ func TestAReportMayAnswerSeveralMessages(t *testing.T) {
 }
 
 func TestAnAnswerDoesNotCarryWhatOnlyRepeatsItsPayment(t *testing.T) {
-	payment := Payment{Details: read(t, sample(t, "sepa.008"), now)[0].Details}
+	delivered, _ := DecodeDetails(read(t, sample(t, "sepa.008"), now)[0].Details.Encode())
+	payment := Payment{Details: delivered}
 	answer := read(t, sample(t, "sepa.002"), now)[0]
 	if fault := answer.Answering(&scheme, &payment); fault != nil || answer.Details.at("OrgnlTxRef").present() || answer.Details.text("StsId") == "" {
 		t.Errorf("it has %q, and the fault %v", answer.Details.Encode(), fault)

@@ -22,12 +22,15 @@ type Details struct {
 	Digest [16]byte
 	// Trimmed is Digest without the space around texts, which a program that formats XML may change.
 	Trimmed [16]byte
-	root    *element // nil if there are none
+	root    *element // nil if there are none, or they are only to be sent
+	encoded []byte   // in place of root for those, so that a message which waits keeps no tree
 	due     int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover, without its header's zone; or zero
 }
 
 const (
 	detailsVersion = 1
+	// detailsStart is where the elements begin, after the version and the digest.
+	detailsStart = 1 + 16
 	// padding hides the exact length of a name. The text of a memo is a multiple of it.
 	padding = 64
 	// dueEnd is how far the due time reaches beyond the last element.
@@ -37,7 +40,9 @@ const (
 )
 
 // Empty reports whether there is nothing for the other party.
-func (d *Details) Empty() bool { return d.root == nil || len(d.root.children) == 0 }
+func (d *Details) Empty() bool {
+	return d.encoded == nil && (d.root == nil || len(d.root.children) == 0)
+}
 
 // carriedBy returns the type of some families' details: what a transaction or the header of its group may have.
 func carriedBy(families ...Family) *elementType {
@@ -64,25 +69,11 @@ var (
 // As far as there is room, any due time comes after two of those, and then Trimmed if it differs from the digest.
 // Processors upgrade one by one, and a gateway that knows only the core reads that much.
 func (d *Details) Encode() []byte {
-	data := append([]byte{detailsVersion}, d.Digest[:]...)
-	if !d.Empty() {
-		part := &element{children: core.partsOf(d.root)}
-		data = core.append(data, part)
-		texts, whole := textsOf(part), map[string]bool{}
-		if len(data) > maxDetails {
-			texts = texts[:min(len(texts), maxDetails/2)] // it is only being measured, and a search of all would be slow
-		}
-		for _, e := range d.root.children {
-			name := e.name.Local
-			if _, known := whole[name]; !known {
-				whole[name] = slices.EqualFunc(part.named(name), d.root.named(name), (*element).contains) ||
-					slices.ContainsFunc(assumed, func(a *element) bool { return a.contains(e) })
-			}
-			if !whole[name] {
-				data = appendElement(data, e, texts)
-			}
-		}
+	elements := d.encoded
+	if elements == nil {
+		elements = encodeElements(d.root)
 	}
+	data := append(append(append(make([]byte, 0, detailsStart+len(elements)+padding), detailsVersion), d.Digest[:]...), elements...)
 	spaced := d.Trimmed != d.Digest && len(data)+dueEnd+len(d.Trimmed) < maxDetails
 	if d.due != 0 && len(data)+dueEnd < maxDetails || spaced {
 		data = binary.BigEndian.AppendUint64(append(data, 0, 0), uint64(d.due))
@@ -91,6 +82,37 @@ func (d *Details) Encode() []byte {
 		data = append(data, d.Trimmed[:]...)
 	}
 	return append(data, make([]byte, padding-len(data)%padding)...)
+}
+
+// encodeElements returns the core and the rest, or nil if there is nothing to carry.
+func encodeElements(root *element) []byte {
+	if root == nil || len(root.children) == 0 {
+		return nil
+	}
+	const usualBytes = 4 * padding
+	part := &element{children: core.partsOf(root)}
+	data := core.append(make([]byte, 0, usualBytes), part)
+	var texts []string
+	whole, rest := make([]string, 0, usualChildren), []string(nil) // the names so far, of which the schema has only so many
+	for _, e := range root.children {
+		switch name := e.name.Local; {
+		case slices.Contains(whole, name):
+			continue
+		case slices.Contains(rest, name):
+		case part.containsEach(root, name) || slices.ContainsFunc(assumed, func(a *element) bool { return a.contains(e) }):
+			whole = append(whole, name)
+			continue
+		default:
+			rest = append(rest, name)
+		}
+		if texts == nil {
+			if texts = textsOf(part); detailsStart+len(data) > maxDetails {
+				texts = texts[:min(len(texts), maxDetails/2)] // it is only being measured, and a search of all would be slow
+			}
+		}
+		data = appendElement(data, e, texts)
+	}
+	return data
 }
 
 // repeats reports whether details are of the same transaction as some that are logged. Those lack Trimmed if they had no room for it, or are from
@@ -116,7 +138,7 @@ func (d *Details) trimmedTexts() (texts map[string][]string, spaced bool) {
 	texts = map[string][]string{}
 	for _, child := range d.root.children {
 		child.walk("", func(path string, e *element) {
-			if text := strings.Trim(string(e.text), xmlSpace); path != "/MsgId" {
+			if text := strings.Trim(e.text, xmlSpace); path != "/MsgId" {
 				texts[path], spaced = append(texts[path], text, e.currency), spaced || len(text) < len(e.text)
 			}
 		})
@@ -132,20 +154,23 @@ func MayHoldDetails(memo ledger.Memo) bool {
 var errDetails = errors.New("the memo does not hold the details of a payment")
 
 // DecodeDetails is the inverse of Encode, for a text that anyone may have written.
-func DecodeDetails(data []byte) (Details, error) {
+func DecodeDetails(memo []byte) (Details, error) {
 	var d Details
-	if len(data) <= len(d.Digest) || data[0] != detailsVersion {
+	if len(memo) <= len(d.Digest) || memo[0] != detailsVersion {
 		return d, errDetails
 	}
-	read, data := core.read(data[1+copy(d.Digest[:], data[1:]):])
+	read, data := core.read(new(slab), string(memo[1+copy(d.Digest[:], memo[1:]):]))
 	if read == nil {
 		return Details{}, errDetails
 	}
 	part, root := &element{children: core.partsOf(read)}, new(element)
-	if !part.contains(read) {
+	if !slices.Equal(part.children, read.children) && !part.contains(read) {
 		return Details{}, errDetails
 	}
-	for texts := textsOf(part); len(data) > 1 && data[0]|data[1] != 0; {
+	for texts := []string(nil); len(data) > 1 && data[0]|data[1] != 0; {
+		if texts == nil {
+			texts = textsOf(part)
+		}
 		var e *element
 		if e, data = readElement(data, texts); e == nil {
 			return Details{}, errDetails
@@ -153,21 +178,22 @@ func DecodeDetails(data []byte) (Details, error) {
 		root.add(e)
 	}
 	if d.Trimmed = d.Digest; len(data) >= dueEnd+len(d.Trimmed) {
-		d.Trimmed = cmp.Or([16]byte(data[dueEnd:]), d.Digest)
+		d.Trimmed = cmp.Or([16]byte([]byte(data[dueEnd:][:len(d.Trimmed)])), d.Digest)
 	}
 	if len(data) >= dueEnd {
-		d.due = int64(binary.BigEndian.Uint64(data[2:]))
+		d.due = int64(binary.BigEndian.Uint64([]byte(data[2:dueEnd])))
 	}
 	fits := func(t *elementType) bool { _, fault := t.fit(root, lastEdition); return fault == nil }
 	if !fits(anyDetails) && !fits(carried[Recall]) && !fits(carried[Resolution]) {
 		return Details{}, errDetails
 	}
-	root.fill(part.children...)
-	d.root = branch("", root.children...)
+	if root.fill(part.children...); len(root.children) > 0 {
+		d.root = root
+	}
 	return d, nil
 }
 
-func (d *Details) at(path string) node { return node{d.root, "", new(*Fault)}.at(path) }
+func (d *Details) at(path string) node { return nodeAt(d.root, "", new(*Fault)).at(path) }
 
 func (d *Details) text(path string) string { return d.at(path).optional() }
 

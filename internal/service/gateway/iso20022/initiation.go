@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -56,7 +55,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 	as := *r
 	as.Family, as.layout, as.inFile = CreditTransfer, layouts[CreditTransfer], true
 	header := branch("GrpHdr", r.header.child("MsgId"), leaf("IntrBkSttlmDt", instruction.at("ReqdExctnDt/Dt").word()))
-	as.header = node{header, instruction.path, instruction.fault}
+	as.header = nodeAt(header, instruction.path(), instruction.fault)
 	as.shared = append(r.header.named("InitgPty"), instruction.children...)
 	if !as.sharesLittle(instruction) {
 		return false
@@ -91,7 +90,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 // initiated reads a transaction as a payment. One to an account of the ledger is paid at once. One to a customer of another
 // bank is a hold, since only that bank knows whether it has such a customer, and on which account it takes the money.
 func (r *reader) initiated(sent, instruction node) Transaction {
-	n := node{&element{name: sent.name, children: sent.children}, sent.path, sent.fault}
+	n := nodeAt(&element{name: sent.name, children: sent.children}, sent.path(), sent.fault)
 	amount := n.at("Amt/InstdAmt")
 	if n.take("Amt"); amount.present() {
 		n.add(nest("IntrBkSttlmAmt", &element{currency: amount.currency, text: amount.text}))
@@ -128,7 +127,7 @@ func debtorOf(payment *element) string {
 	}
 	for _, path := range []string{"Dbtr/Nm", "Dbtr/Id", "UltmtDbtr/Nm", "UltmtDbtr/Id"} {
 		if part := n.at(path); part.present() {
-			part.walk(path, func(path string, e *element) { name = fmt.Appendf(name, "%s%q", path, bytes.Trim(e.text, xmlSpace)) })
+			part.walk(path, func(path string, e *element) { name = fmt.Appendf(name, "%s%q", path, strings.Trim(e.text, xmlSpace)) })
 		}
 	}
 	return string(name)

@@ -18,8 +18,8 @@ func (r *reader) readInquiry(document node) {
 		return
 	}
 	for _, a := range all {
-		n := node{a.sent.element, a.sent.path, body.fault}
-		group := node{a.group.element, a.group.path, body.fault}
+		n := a.sent.blaming(body.fault)
+		group := a.group.blaming(body.fault)
 		t := r.original(n, group)
 		r.particulars(&t.Original, n, group)
 		t.Original.accepted = parseStamp(n.at("AccptncDtTm").optional())

@@ -209,7 +209,7 @@ func TestTheDigestTellsARetryFromAnotherPayment(t *testing.T) {
 func TestIBANsComeBackUnchangedAndShowAnyWrongDigit(t *testing.T) {
 	parse := func(iban string) (ledger.Account, *Fault) {
 		var fault *Fault
-		account, _ := accountOf(node{leaf("Acct/Id/IBAN", iban), "", &fault})
+		account, _ := accountOf(nodeAt(leaf("Acct/Id/IBAN", iban), "", &fault))
 		return account, fault
 	}
 	rapid.Check(t, func(t *rapid.T) {

@@ -22,8 +22,7 @@ type Original struct {
 
 	instruction, endToEnd, transaction string
 	amounts                            []int64
-	accounts                           map[string][]ledger.Account // by party: Dbtr or Cdtr
-	customers                          map[string][]string         // likewise, the accounts that a bank keeps itself
+	debtor, creditor                   saidAccounts
 
 	// See Agrees.
 	settledOn *ledger.Account // one of its two accounts
@@ -33,6 +32,12 @@ type Original struct {
 	dates     []stamp // of its settlement, which may have come later
 }
 
+// saidAccounts are those that a transaction gives one party of its payment.
+type saidAccounts struct {
+	ours      []ledger.Account
+	customers []string // that a bank keeps itself
+}
+
 // deliveryPrefix and a position make the MsgId of a message that is delivered. So an answer in a version that has no UETR
 // still names its payment, in OrgnlMsgId.
 const deliveryPrefix = "TIDEWATER-"
@@ -40,11 +45,14 @@ const deliveryPrefix = "TIDEWATER-"
 // notePosition takes an element that has a prefix and a number. Any other text is the bank's own, and names no payment here.
 func (o *Original) notePosition(n node, prefix string) bool {
 	digits, prefixed := strings.CutPrefix(strings.TrimSpace(n.optional()), prefix)
+	if !prefixed || digits == "" {
+		return false
+	}
 	position, err := strconv.ParseUint(digits, 10, 63)
-	if prefixed && err == nil {
+	if err == nil {
 		o.Positions = append(o.Positions, position)
 	}
-	return prefixed && err == nil
+	return err == nil
 }
 
 // takePosition removes a child of a transaction if it is a position. Any other stays, and is carried.
@@ -103,26 +111,28 @@ func (r *reader) describe(o *Original, n node) {
 			o.amounts = append(o.amounts, r.amount(amount))
 		}
 	}
-	o.accounts, o.customers = map[string][]ledger.Account{}, map[string][]string{}
-	for _, sides := range [][2]string{{"Dbtr", "Cdtr"}, {"Cdtr", "Dbtr"}} { // in a return's own chain they change sides
-		party, inChain := sides[0], sides[1]
-		o.noteAccounts(party, reference.at(party+"Acct"), reference.at(party+"AgtAcct"))
-		agents := reference.at(party + "AgtAcct")
-		if _, ours := accountOf(agents); agents.present() && !ours && o.customers[party] != nil {
-			agents.rejectf(WrongAccount, "this or %sAcct was an account of the ledger; give both as they were delivered", party)
-		}
-		o.noteAccounts(party, n.at("RtrChain/"+inChain+"Acct"), n.at("RtrChain/"+inChain+"AgtAcct"))
+	chain := n.at("RtrChain") // where they change sides
+	o.debtor.describe("Dbtr", reference.at("DbtrAcct"), reference.at("DbtrAgtAcct"))
+	o.debtor.note(chain.at("CdtrAcct"), chain.at("CdtrAgtAcct"))
+	o.creditor.describe("Cdtr", reference.at("CdtrAcct"), reference.at("CdtrAgtAcct"))
+	o.creditor.note(chain.at("DbtrAcct"), chain.at("DbtrAgtAcct"))
+}
+
+func (a *saidAccounts) describe(party string, own, agents node) {
+	a.note(own, agents)
+	if _, ours := accountOf(agents); agents.present() && !ours && a.customers != nil {
+		agents.rejectf(WrongAccount, "this or %sAcct was an account of the ledger; give both as they were delivered", party)
 	}
 }
 
-func (o *Original) noteAccounts(party string, own, agents node) {
+func (a *saidAccounts) note(own, agents node) {
 	if account, ours := accountOf(own); ours {
-		o.accounts[party] = append(o.accounts[party], account)
+		a.ours = append(a.ours, account)
 	} else if own.present() {
-		o.customers[party] = append(o.customers[party], accountText(own))
+		a.customers = append(a.customers, accountText(own))
 	}
 	if account, ours := accountOf(agents); ours {
-		o.accounts[party] = append(o.accounts[party], account)
+		a.ours = append(a.ours, account)
 	}
 }
 
@@ -131,15 +141,15 @@ func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).
 // FitsLog reports whether a payment, which UETR and Positions have led to, is as the transaction describes it, as far as
 // that can be told without its memo.
 func (o *Original) FitsLog(p *Payment) bool {
-	return allAre(o.amounts, p.Amount) && allAre(o.accounts["Dbtr"], p.From) && allAre(o.accounts["Cdtr"], p.To) &&
+	return allAre(o.amounts, p.Amount) && allAre(o.debtor.ours, p.From) && allAre(o.creditor.ours, p.To) &&
 		(!p.showsReference() || fits(o.endToEnd, p.endToEnd()))
 }
 
 // FitsDetails does the rest. An identifier that the payment is not known to have does not fit: it may be another's.
 func (o *Original) FitsDetails(p *Payment) bool {
-	isCustomer := func(party string) bool { return allAre(o.customers[party], accountText(p.Details.at(party+"Acct"))) }
 	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
-		fits(o.transaction, p.Details.text("PmtId/TxId")) && isCustomer("Dbtr") && isCustomer("Cdtr")
+		fits(o.transaction, p.Details.text("PmtId/TxId")) &&
+		allAre(o.debtor.customers, accountText(p.Details.at("DbtrAcct"))) && allAre(o.creditor.customers, accountText(p.Details.at("CdtrAcct")))
 }
 
 // RestoreTxID gives a payment whose memo cannot be read the TxId that a transaction has rightly said of it.

@@ -80,7 +80,7 @@ func (r *reader) readCases(document node) {
 		if own := n.at("TxCxlSts"); own.present() && own.word() != answer {
 			own.failf("Sts/Conf says otherwise")
 		}
-		t.Details.root = r.carry(n)
+		t.Details = r.carry(n)
 		r.Transactions = append(r.Transactions, r.concluded(t, sent.quiet(), *n.fault))
 	}
 	if control := body.at("CtrlData"); control.present() {

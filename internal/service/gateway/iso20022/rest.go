@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -32,9 +31,9 @@ var names = func() map[uint16]string {
 	return all
 }()
 
-func textsOf(e *element) [][]byte { return appendTexts(nil, e) }
+func textsOf(e *element) []string { return appendTexts(nil, e) }
 
-func appendTexts(texts [][]byte, e *element) [][]byte {
+func appendTexts(texts []string, e *element) []string {
 	if e.children == nil {
 		return append(texts, e.text)
 	}
@@ -44,7 +43,7 @@ func appendTexts(texts [][]byte, e *element) [][]byte {
 	return texts
 }
 
-func appendElement(data []byte, e *element, coreTexts [][]byte) []byte {
+func appendElement(data []byte, e *element, coreTexts []string) []byte {
 	begin := func(form, n int) []byte {
 		return binary.AppendUvarint(binary.BigEndian.AppendUint16(data, tagOf(e.name.Local)), uint64(n<<formBits|form))
 	}
@@ -52,7 +51,7 @@ func appendElement(data []byte, e *element, coreTexts [][]byte) []byte {
 		return append(append(begin(hasAmount, len(e.currency)+len(e.text)), e.currency...), e.text...)
 	}
 	if len(e.text) > 0 {
-		if i := slices.IndexFunc(coreTexts, func(text []byte) bool { return bytes.Equal(text, e.text) }); i >= 0 {
+		if i := slices.Index(coreTexts, e.text); i >= 0 {
 			return begin(hasCoreText, i)
 		}
 		return append(begin(hasText, len(e.text)), e.text...)
@@ -65,30 +64,30 @@ func appendElement(data []byte, e *element, coreTexts [][]byte) []byte {
 }
 
 // readElement is the inverse of appendElement. It returns nil for data that no element gives.
-func readElement(data []byte, coreTexts [][]byte) (e *element, rest []byte) {
+func readElement(data string, coreTexts []string) (e *element, rest string) {
 	const tagBytes, currencyBytes = 2, 3
 	if len(data) <= tagBytes {
-		return nil, nil
+		return nil, ""
 	}
-	head, size := binary.Uvarint(data[tagBytes:])
+	head, size := uvarint(data[tagBytes:])
 	if size <= 0 {
-		return nil, nil
+		return nil, ""
 	}
-	e, rest = empty(names[binary.BigEndian.Uint16(data)]), data[tagBytes+size:]
+	e, rest = empty(names[binary.BigEndian.Uint16([]byte(data[:tagBytes]))]), data[tagBytes+size:]
 	switch form, n := head&(1<<formBits-1), head>>formBits; {
 	case form == hasCoreText && n < uint64(len(coreTexts)):
 		e.text = coreTexts[n]
 	case form == hasCoreText, n > uint64(len(rest)), form == hasAmount && n < currencyBytes:
-		return nil, nil
+		return nil, ""
 	case form == hasAmount:
-		e.currency, e.text, rest = string(rest[:currencyBytes]), rest[currencyBytes:n], rest[n:]
+		e.currency, e.text, rest = rest[:currencyBytes], rest[currencyBytes:n], rest[n:]
 	case form == hasText:
 		e.text, rest = rest[:n], rest[n:]
 	default:
 		for range n {
 			var child *element
 			if child, rest = readElement(rest, coreTexts); child == nil {
-				return nil, nil
+				return nil, ""
 			}
 			e.children = append(e.children, child)
 		}

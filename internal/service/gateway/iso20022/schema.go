@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed"
 	"fmt"
@@ -56,7 +55,7 @@ func parseSchema(text string) map[string]*elementType {
 			types[name] = new(elementType)
 			if most, err := strconv.Atoi(name); err == nil {
 				types[name].expected = "text of at most " + name + " characters"
-				types[name].valid = func(text string) bool { return utf8.RuneCountInString(text) <= most }
+				types[name].valid = func(text string) bool { return len(text) <= most || utf8.RuneCountInString(text) <= most }
 			}
 		}
 		return types[name]
@@ -73,7 +72,7 @@ func parseSchema(text string) map[string]*elementType {
 		}
 		t := named(words[0])
 		if words[1] == "~" {
-			t.valid, t.expected = regexp.MustCompile("^(?:"+words[2]+")$").MatchString, "text of the form "+words[2]
+			t.valid, t.expected = matcher(words[2]), "text of the form "+words[2]
 			continue
 		}
 		t.choice = words[1] == "|"
@@ -95,12 +94,9 @@ func builtInTypes() map[string]*elementType {
 	}
 	decimal := func(digits, fraction int) *elementType {
 		return simple(fmt.Sprintf("a number of at most %d digits, with at most %d after the point", digits, fraction), func(text string) bool {
-			parts := decimalForm.FindStringSubmatch(text)
-			if parts == nil || parts[1]+parts[2] == "" {
-				return false
-			}
-			after := len(strings.TrimRight(parts[2], "0"))
-			return after <= fraction && len(strings.TrimLeft(parts[1], "0"))+after <= digits
+			whole, part, valid := splitDecimal(text)
+			after := len(strings.TrimRight(part, "0"))
+			return valid && len(whole)+len(part) > 0 && after <= fraction && len(strings.TrimLeft(whole, "0"))+after <= digits
 		})
 	}
 	money := decimal(maxDigits, 5)
@@ -108,14 +104,14 @@ func builtInTypes() map[string]*elementType {
 	return map[string]*elementType{
 		"amount": money, "rate": decimal(11, 10), "decimal": decimal(maxDigits, 17), "integer": decimal(maxDigits, 0),
 		"text":     simple("text", func(string) bool { return true }),
-		"boolean":  simple("true or false", regexp.MustCompile(`^(true|false|1|0)$`).MatchString),
+		"boolean":  simple("true or false", matcher("true|false|1|0")),
 		"date":     simple("a date such as 2030-01-31", func(text string) bool { return parseDate(text).valid }),
 		"time":     simple("a time such as 17:00:00Z", func(text string) bool { return parseStamp("2030-01-31T" + text).valid }),
 		"dateTime": simple("a time such as 2030-01-31T17:00:00Z", func(text string) bool { return parseStamp(text).valid }),
 	}
 }
 
-var currencyForm = regexp.MustCompile(`^[A-Z]{3}$`)
+var isCurrency = matcher("[A-Z]{3}")
 
 // fit returns the first edition, up to a last, in which an element is of the type. If there is none, the fault is the last
 // one's, with a path that begins below the element.
@@ -128,18 +124,18 @@ func (t *elementType) fit(e *element, last edition) (ed edition, fault *Fault) {
 }
 
 // usualMembers are counted on the stack.
-const usualMembers = 64
+const usualMembers = 160
 
 // check looks at every element, attribute and character, so that what nobody has thought of is a fault.
 func (t *elementType) check(e *element, ed edition) *Fault {
 	switch {
 	case e.attribute != "":
 		return malformed("/@"+e.attribute, "this attribute is neither obeyed nor carried; leave it out")
-	case t.isAmount && !currencyForm.MatchString(e.currency), !t.isAmount && e.currency != "":
+	case t.isAmount && !isCurrency(e.currency), !t.isAmount && e.currency != "":
 		return malformed("/@Ccy", "an amount has this attribute, as three capital letters, and nothing else has it")
 	case t.valid != nil:
 		return t.checkText(e)
-	case len(bytes.TrimSpace(e.text)) > 0:
+	case len(strings.TrimSpace(e.text)) > 0:
 		return malformed("", "this element must hold other elements, and no text")
 	}
 	counts := append(make([]int32, 0, usualMembers), make([]int32, len(t.members))...)
@@ -174,12 +170,12 @@ func (t *elementType) check(e *element, ed edition) *Fault {
 func (t *elementType) checkText(e *element) *Fault {
 	text := e.text
 	if t.trimmed {
-		text = bytes.Trim(text, xmlSpace)
+		text = strings.Trim(text, xmlSpace)
 	}
 	if len(e.children) > 0 || len(text) == 0 {
 		return malformed("", onlyText)
 	}
-	if !t.valid(string(text)) {
+	if !t.valid(text) {
 		return malformed("", "give "+t.expected)
 	}
 	return nil
@@ -208,7 +204,7 @@ func (t *elementType) placeIn(name string, ed edition) int {
 func (t *elementType) arranged(e *element, ed edition) *element {
 	text, children := e.text, make([]*element, 0, 8)
 	if t.trimmed || t.valid == nil {
-		text = bytes.TrimSpace(text)
+		text = strings.TrimSpace(text)
 	}
 	for i := range t.members {
 		for _, child := range e.children {

@@ -3,7 +3,6 @@ package iso20022
 import (
 	"cmp"
 	"math"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -19,16 +18,35 @@ type stamp struct {
 	valid, zoned bool
 }
 
-var stampForm = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)T(?:(24:00:00(?:\.0+)?)|(\d\d:\d\d:\d\d(?:\.\d{1,30})?))(Z|[+-]\d\d:[0-5]\d)?$`)
+var (
+	isDayAndClock = matcher(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d`)
+	isOffset      = matcher(`[+-]\d\d:[0-5]\d`)
+)
 
 func parseStamp(text string) stamp {
-	parts := stampForm.FindStringSubmatch(strings.Trim(text, xmlSpace))
-	if parts == nil {
+	const dayEnd, clockEnd, mostDigits = len("2030-01-31T"), len("2030-01-31T17:00:00"), 30
+	if text = strings.Trim(text, xmlSpace); len(text) < clockEnd || !isDayAndClock(text[:clockEnd]) {
 		return stamp{}
 	}
-	date, endOfDay, clock, zone := parts[1], parts[2], parts[3], parts[4]
-	t, err := time.ParseInLocation(time.RFC3339, date+"T"+cmp.Or(clock, "00:00:00")+cmp.Or(zone, "Z"), time.UTC)
-	if endOfDay != "" {
+	zone, fraction := text[clockEnd:], ""
+	if digits, found := strings.CutPrefix(zone, "."); found {
+		zone = strings.TrimLeft(digits, "0123456789")
+		if fraction = digits[:len(digits)-len(zone)]; fraction == "" {
+			return stamp{}
+		}
+	}
+	endOfDay := text[dayEnd:clockEnd] == "24:00:00" && strings.Trim(fraction, "0") == ""
+	switch {
+	case zone != "" && zone != "Z" && !isOffset(zone), !endOfDay && len(fraction) > mostDigits:
+		return stamp{}
+	case endOfDay:
+		text = text[:dayEnd] + "00:00:00" + zone
+	}
+	if zone == "" {
+		text += "Z"
+	}
+	t, err := time.ParseInLocation(time.RFC3339, text, time.UTC)
+	if endOfDay {
 		t = t.Add(24 * time.Hour)
 	}
 	if s := (stamp{t, true, zone != ""}); err == nil && t.Year() > 0 && s.offset().Abs() <= widestZone {
@@ -41,7 +59,7 @@ func parseStamp(text string) stamp {
 func parseDate(text string) stamp {
 	text = strings.Trim(text, xmlSpace)
 	n := min(len(text), len(time.DateOnly))
-	if strings.HasPrefix(text[n:], ".") {
+	if text == "" || strings.HasPrefix(text[n:], ".") {
 		return stamp{}
 	}
 	return parseStamp(text[:n] + "T00:00:00" + text[n:])

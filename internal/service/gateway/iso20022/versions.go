@@ -1,9 +1,10 @@
 package iso20022
 
 import (
-	"bytes"
-	"fmt"
+	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // Family is a kind of message, in any version.
@@ -50,7 +51,8 @@ func (l layout) transactionType() *elementType {
 func (f Family) Pays() bool { return f == CreditTransfer || f == Initiation }
 
 func (f Family) definition(ed edition) string {
-	return fmt.Sprintf("%s.001.%02d", f, int(ed)+layouts[f].ahead)
+	const hundred = 100 // gives two digits
+	return string(f) + ".001." + strconv.Itoa(hundred + int(ed) + layouts[f].ahead)[1:]
 }
 
 // renamed has the present names of elements, by their parent's and their own before 2019.
@@ -71,37 +73,55 @@ var parties = []string{"UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"}
 
 // normalized returns a copy of an element in which whatever other versions have only moved or renamed is where firstEdition has
 // it. Nothing is left out. Only an element of another namespace than the message's keeps one.
-func normalized(e *element, parent, namespace string) *element {
-	out, place := *e, [2]string{parent, e.name.Local}
+func normalized(e *element) *element {
+	size := e.size()
+	return (&slab{elements: make([]element, size), lists: make([]*element, size)}).normalized(e, "", e.name.Space)
+}
+
+// movers has the parents in renamed and deepened. Most elements have another.
+var movers = func() (parents []string) {
+	for _, places := range []map[[2]string]string{renamed, deepened} {
+		for place := range places {
+			parents = append(parents, place[0])
+		}
+	}
+	return parents
+}()
+
+func (s *slab) normalized(e *element, parent, namespace string) *element {
+	out, place, inner := s.element(), [2]string{parent, e.name.Local}, ""
+	*out = *e
 	if out.name.Space = ""; e.name.Space != namespace {
 		out.name.Space = "other"
 	}
-	if name, found := renamed[place]; found {
-		out.name.Local = name
+	if slices.Contains(movers, parent) {
+		out.name.Local, inner = cmp.Or(renamed[place], e.name.Local), deepened[place]
 	}
 	if out.children = nil; e.children != nil {
-		out.text = bytes.TrimSpace(e.text)
+		out.text = strings.TrimSpace(e.text)
 	}
+	children := make([]*element, 0, usualChildren)
 	for _, child := range e.children {
-		child = normalized(child, e.name.Local, namespace)
+		child = s.normalized(child, e.name.Local, namespace)
 		if e.name.Local == "CdtTrfTxInf" && child.name.Local == "AddtlDtTm" && child.holdsOnly(laterTimes) {
-			out.add(child.children...)
+			children = append(children, child.children...)
 		} else {
-			out.add(child)
+			children = append(children, child)
 		}
 	}
-	switch inner := deepened[place]; {
+	out.children = s.list(children)
+	switch {
 	case inner != "" && e.children == nil:
 		out.add(nest(inner, &element{currency: e.currency, text: e.text}))
-		out.currency, out.text = "", nil
+		out.currency, out.text = "", ""
 	case parent == "OrgnlTxRef" && slices.Contains(parties, e.name.Local) && out.child("Pty") == nil && out.child("Agt") == nil:
 		out.children = []*element{nest("Pty", &element{children: out.children})}
-	case place == [2]string{"CtctDtls", "Othr"} && e.children == nil && len(bytes.TrimSpace(e.text)) > 0:
-		out.text, out.children = nil, []*element{leaf("ChanlTp", "OTHR"), leaf("Id", string(e.text))}
+	case place == [2]string{"CtctDtls", "Othr"} && e.children == nil && len(strings.TrimSpace(e.text)) > 0:
+		out.text, out.children = "", []*element{leaf("ChanlTp", "OTHR"), leaf("Id", e.text)}
 	case e.name.Local == "RltdRmtInf":
 		out.add(located(out.take("Mtd", "ElctrncAdr", "PstlAdr")))
 	}
-	return &out
+	return out
 }
 
 // located returns the RmtLctnDtls that has some parts, or nil. It needs a method, which older versions leave to the address.
@@ -111,7 +131,7 @@ func located(parts []*element) *element {
 	case details == nil:
 	case address == nil:
 		details.fill(leaf("Mtd", "POST"))
-	case bytes.ContainsRune(address.text, '@'):
+	case strings.ContainsRune(address.text, '@'):
 		details.fill(leaf("Mtd", "EMAL"))
 	default:
 		details.fill(leaf("Mtd", "URID"))

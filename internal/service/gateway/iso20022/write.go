@@ -3,8 +3,8 @@ package iso20022
 import (
 	"bytes"
 	"encoding/xml"
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -16,7 +16,7 @@ func leaf(name, text string) *element {
 	if text == "" {
 		return nil
 	}
-	return nest(name, &element{text: []byte(text)})
+	return nest(name, &element{text: text})
 }
 
 func branch(name string, children ...*element) *element {
@@ -52,12 +52,9 @@ func logTime(nanoseconds int64) time.Time { return time.Unix(0, nanoseconds).UTC
 
 // document returns a whole message of a definition, such as pacs.002.001.10.
 func document(definition string, body *element) []byte {
-	var out bytes.Buffer
-	out.Grow(body.weight() + 256)
-	fmt.Fprintf(&out, "%s<Document xmlns=\"%s%s\">\n", xml.Header, namespacePrefix, definition)
-	body.write(&out, 1)
-	out.WriteString("</Document>\n")
-	return out.Bytes()
+	out := append(make([]byte, 0, body.weight()+256), xml.Header+`<Document xmlns="`+namespacePrefix...)
+	out = append(append(out, definition...), "\">\n"...)
+	return append(body.appendXML(out, 1), "</Document>\n"...)
 }
 
 // Page returns some messages in one envelope.
@@ -79,26 +76,30 @@ func asWritten(text string) string {
 	}, text)
 }
 
-func (e *element) write(out *bytes.Buffer, depth int) {
-	indent := strings.Repeat("  ", depth)
-	writeAll(out, indent, "<", e.name.Local)
+func (e *element) appendXML(out []byte, depth int) []byte {
+	indent := strings.Repeat(" ", 2*depth)
+	out = append(append(append(out, indent...), '<'), e.name.Local...)
 	if e.currency != "" {
-		fmt.Fprintf(out, " Ccy=%q", e.currency)
+		out = strconv.AppendQuote(append(out, " Ccy="...), e.currency)
 	}
-	out.WriteString(">")
-	_ = xml.EscapeText(out, e.text) // a buffer takes everything
+	out = appendEscaped(append(out, '>'), e.text)
 	if len(e.children) > 0 {
-		out.WriteString("\n")
+		out = append(out, '\n')
 		for _, child := range e.children {
-			child.write(out, depth+1)
+			out = child.appendXML(out, depth+1)
 		}
-		out.WriteString(indent)
+		out = append(out, indent...)
 	}
-	writeAll(out, "</", e.name.Local, ">\n")
+	return append(append(append(out, "</"...), e.name.Local...), ">\n"...)
 }
 
-func writeAll(out *bytes.Buffer, texts ...string) {
-	for _, text := range texts {
-		out.WriteString(text)
+func appendEscaped(out []byte, text string) []byte {
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '<' || c == '>' || c == '&' || c == '"' || c == '\'' {
+			escaped := bytes.NewBuffer(out)
+			_ = xml.EscapeText(escaped, []byte(text)) // a buffer takes everything
+			return escaped.Bytes()
+		}
 	}
+	return append(out, text...)
 }
