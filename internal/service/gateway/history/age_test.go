@@ -67,7 +67,7 @@ func BenchmarkAges(b *testing.B) {
 			f.payIn(b, s) // so that merges end
 		}
 		hold := cpuOfEach(2000, func() {
-			if _, found, err := s.FirstHold(ledger.KeyOf(f.random.Uint64())); found || err != nil {
+			if found, err := s.FirstHold(ledger.KeyOf(f.random.Uint64()), 0); found != 0 || err != nil {
 				b.Fatal(found, err)
 			}
 		})

@@ -14,19 +14,22 @@ type firstHold struct {
 	loads    int // as in a view
 }
 
-const recentHolds = 1 << 14
+// recentHolds is more than the largest processor is paid in a second.
+const recentHolds = 1 << 17
 
-// FirstHold returns the first hold with an undated key that is payable to the processor. Different payers can use the same key.
-func (s *Store) FirstHold(key ledger.Key) (hold Event, found bool, err error) {
-	list, loads, after := keyList(key), s.view().loads, uint64(0)
+// FirstHold returns the position of the first hold with an undated key that is payable to the processor, or zero. Different payers can
+// use the same key. The caller may know the position of one such hold, which is then not read.
+func (s *Store) FirstHold(key ledger.Key, known uint64) (uint64, error) {
+	list, v := keyList(key), s.view()
 	recent := &s.firstHolds[list%recentHolds]
-	if known := recent.Load(); known != nil && known.key == key && known.loads == loads {
-		after = known.position - 1
+	if r := recent.Load(); r != nil && r.key == key && r.loads == v.loads && v.proved && r.position > v.floor.Position {
+		return r.position, nil
 	}
-	if hold, _, err = s.first(list, after, func(e *Event) bool { return e.Key == key }); hold.Position != 0 {
-		recent.Store(&firstHold{key, hold.Position, loads})
+	hold, _, err := s.firstKnowing(list, 0, known, func(e *Event) bool { return e.Key == key })
+	if hold.Position != 0 {
+		recent.Store(&firstHold{key, hold.Position, v.loads})
 	}
-	return hold, hold.Position != 0, err
+	return hold.Position, err
 }
 
 // End returns the event that ended a hold, searching after a position. If there is none yet its Position is zero, and the
@@ -46,6 +49,11 @@ func (s *Store) End(hold, after uint64) (end Event, through uint64, err error) {
 
 // first returns the first event of a list that is wanted. If that is older than the horizon, and is known even so, the error is Forgotten.
 func (s *Store) first(list, after uint64, wanted func(*Event) bool) (first Event, through uint64, err error) {
+	return s.firstKnowing(list, after, 0, wanted)
+}
+
+// firstKnowing is first for a caller who knows that the event at some position is wanted. Of that one it gives only the position.
+func (s *Store) firstKnowing(list, after, known uint64, wanted func(*Event) bool) (first Event, through uint64, err error) {
 	v := s.view()
 	if !v.proved {
 		return Event{}, after, ErrRebuilding
@@ -63,6 +71,9 @@ func (s *Store) first(list, after uint64, wanted func(*Event) bool) (first Event
 		}
 		if through <= v.floor.Position {
 			return Event{}, after, &Forgotten{through}
+		}
+		if through == known {
+			return Event{Position: known}, through, nil
 		}
 		lines, err := s.lines(&v, q.found)
 		if err != nil {

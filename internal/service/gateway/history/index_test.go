@@ -79,14 +79,14 @@ func TestHoldsAreFoundInFewFilesHoweverManySegmentsThereAre(t *testing.T) {
 		if e.EndsHold() {
 			found, _, err = s.End(e.Hold.Position, 0)
 		} else if e.Outcome == ledger.Held && e.To.Processor == 0 {
-			found, _, err = s.FirstHold(e.Key)
+			found.Position, err = s.FirstHold(e.Key, 0)
 		}
 		if err != nil || found.Position != e.Position {
 			t.Fatalf("the %s at position %d was found at %d: %v", e.Kind, e.Position, found.Position, err)
 		}
 	}
 	s.folder.Remove(s.chain()...)
-	if _, found, err := s.FirstHold(ledger.KeyOf(1 << 40)); found || err != nil {
+	if found, err := s.FirstHold(ledger.KeyOf(1<<40), 0); found != 0 || err != nil {
 		t.Errorf("with no segment to be read, a new key gave %v, %v", found, err)
 	}
 }

@@ -3,45 +3,65 @@ package history
 import "hash/maphash"
 
 // The tail has no index, and one message can ask for thousands of searches in it. So each full run of its postings has a
-// sieve, a Bloom filter of their lists, and a search passes the runs that cannot have what it wants.
-const sieveRun, sieveBits = 1 << 10, 1 << 14
+// sieve, a Bloom filter of their lists, and a search passes the runs that cannot have what it wants. Runs come in three lengths,
+// so a search of half a million postings asks about sixty sieves, and reads one word of each.
+const sieveRun, postingsInAWord = 1 << 10, 4
 
-type sieve [sieveBits / 64]uint64
+var runLengths = [...]int{sieveRun << 4, sieveRun, sieveRun >> 4}
+
+// sieves has those of each length in a row. One never changes once it is there, so readers can share them.
+type sieves [len(runLengths)][]uint64
 
 // sieveSeed is secret, so that nobody can choose keys that get through every sieve.
 var sieveSeed = maphash.MakeSeed()
 
-// mark is the bits that a list sets.
-type mark [2]uint64
+// mark is the bits that a list sets, and chooses their word.
+type mark struct {
+	bits uint64
+	word int
+}
 
 func markOf(list uint64) mark {
 	hash := maphash.Comparable(sieveSeed, list)
-	return mark{hash % sieveBits, hash >> 32 % sieveBits}
+	return mark{1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64) | 1<<(hash>>24%64), int(hash >> 40)}
 }
 
-func (s *sieve) mayHave(m mark) bool {
-	return s[m[0]/64]>>(m[0]%64)&1 != 0 && s[m[1]/64]>>(m[1]%64)&1 != 0
+// at returns where its word is, for the run of a length that has a posting.
+func (m mark) at(posting, length int) int {
+	return (posting&^(length-1))/postingsInAWord + m.word&(length/postingsInAWord-1)
 }
 
-// sift gives a sieve to each full run that lacks one. A sieve never changes afterwards, so readers can share it.
+// sift gives a sieve to each full run that lacks one.
 func (v *view) sift() {
-	for n := len(v.sieves); (n+1)*sieveRun <= len(v.postings); n++ {
-		s := new(sieve)
-		for _, p := range v.postings[n*sieveRun : (n+1)*sieveRun] {
-			for _, bit := range markOf(p.list) {
-				s[bit/64] |= 1 << (bit % 64)
-			}
+	for level, length := range runLengths {
+		words := v.sieves[level]
+		first, end := len(words)*postingsInAWord, len(v.postings)&^(length-1)
+		words = append(words, make([]uint64, (end-first)/postingsInAWord)...)
+		for i := first; i < end; i++ {
+			m := markOf(v.postings[i].list)
+			words[m.at(i, length)] |= m.bits
 		}
-		v.sieves = append(v.sieves, s)
+		v.sieves[level] = words
 	}
+}
+
+// pass returns the end of the longest run that has a posting, and cannot have a mark. If each may, it returns zero.
+func (s *sieves) pass(posting int, m mark) int {
+	for level, length := range runLengths {
+		if at := m.at(posting, length); at < len(s[level]) && s[level][at]&m.bits != m.bits {
+			return (posting | (length - 1)) + 1
+		}
+	}
+	return 0
 }
 
 // searchTail offers the query the tail's postings from an index on, and returns how many it had to look at.
 func (q *query) searchTail(v *view, i int) (looked int) {
+	shortest := runLengths[len(runLengths)-1]
 	for m := markOf(q.list); i < len(v.postings) && !q.full(); {
-		run := i / sieveRun
-		end := min((run+1)*sieveRun, len(v.postings))
-		if run >= len(v.sieves) || v.sieves[run].mayHave(m) {
+		end := v.sieves.pass(i, m)
+		if end == 0 {
+			end = min((i|(shortest-1))+1, len(v.postings))
 			for _, p := range v.postings[i:end] {
 				q.offer(p)
 			}

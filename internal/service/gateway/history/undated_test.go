@@ -74,8 +74,8 @@ func TestOnlyHoldsOutlastTheHorizon(t *testing.T) {
 	for _, hold := range holds {
 		kept := []uint64{hold.Position, ends[hold.Position]}
 		if _, dated := hold.Key.Date(); !dated {
-			e, _, err := s.FirstHold(hold.Key)
-			finds(hold.Position, e, err)
+			position, err := s.FirstHold(hold.Key, 0)
+			finds(hold.Position, Event{Position: position}, err)
 			kept = append(kept, hold.Position)
 		}
 		e, _, err := s.End(hold.Position, 0)

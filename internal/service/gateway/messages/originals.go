@@ -67,7 +67,7 @@ func (s *Service) isAhead(o *iso20022.Original) (bool, error) {
 	} else if o.UETR == (ledger.Key{}) {
 		return len(o.Positions) > 0, nil
 	}
-	hold, err := s.FirstHold(o.UETR)
+	hold, err := s.FirstHold(o.UETR, 0)
 	return hold == 0, err
 }
 

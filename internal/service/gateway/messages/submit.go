@@ -81,10 +81,10 @@ func (x *exchange) logAll(ctx context.Context, sound []int) error {
 	})
 }
 
-// chain returns the entries that carry out a verdict. They take all of a transaction's keys or none. A payment's still lacks its memo.
-func (m *names) chain(p ledger.ProcessorID, t *iso20022.Transaction, v verdict, era ledger.Era) (entries []ledger.Entry) {
+// appendChain appends the entries that carry out a verdict. They take all of a transaction's keys or none. A payment's still lacks its memo.
+func (m *names) appendChain(entries []ledger.Entry, p ledger.ProcessorID, t *iso20022.Transaction, v verdict, era ledger.Era) []ledger.Entry {
 	if v.action == barTrimmedCopy {
-		return []ledger.Entry{{Kind: ledger.Claim, Key: m.trimmed[0], Condition: &ledger.Condition{Free: m.trimmed[1:], Era: era}}}
+		return append(entries, ledger.Entry{Kind: ledger.Claim, Key: m.trimmed[0], Condition: &ledger.Condition{Free: m.trimmed[1:], Era: era}})
 	}
 	for _, key := range append([]ledger.Key{m.mark}, m.claims...) {
 		if key != (ledger.Key{}) {
@@ -120,13 +120,14 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	if err := x.escrow.Deposit(overtime); err != nil {
 		return err
 	}
-	var entries []ledger.Entry
+	const usualChain = 3 // a mark, a TxId and the payment
+	entries := make([]ledger.Entry, 0, usualChain*len(indexes))
 	ends, verdicts := make([]int, len(indexes)), make([]verdict, len(indexes))
 	for k, i := range indexes {
 		t := &x.transactions[i]
 		m := n.of(t)
 		verdicts[k] = decide(t, &x.facts[i])
-		entries = append(entries, m.chain(x.Processor, t, verdicts[k], n.era)...)
+		entries = m.appendChain(entries, x.Processor, t, verdicts[k], n.era)
 		if ends[k] = len(entries) - 1; verdicts[k].action == submitItself {
 			x.memos.Encrypt(&entries[ends[k]], t.Entry.To.Processor, t.Details.Encode(), t.Identity())
 		}
@@ -134,12 +135,6 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	results, err := commit(entries)
 	if len(results) == 0 {
 		return err
-	}
-	told := records{}
-	for _, r := range results {
-		if r.Position != 0 {
-			told[r.Key] = r
-		}
 	}
 	var barred []int
 	stopped := map[int]action{} // those that no logged key may explain
@@ -151,6 +146,15 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 			barred, stopped[i] = append(barred, i), verdicts[k].action
 		case r.Position != 0:
 			barred = append(barred, i)
+		}
+	}
+	if len(barred) == 0 {
+		return nil
+	}
+	told := records{}
+	for _, r := range results {
+		if r.Position != 0 {
+			told[r.Key] = r
 		}
 	}
 	if x.lookUp(ctx, barred, told) != nil {

@@ -54,7 +54,7 @@ func readings(t *testing.T) []*reading {
 
 // chain gives a payment its contents for a memo.
 func (r *reading) chain(v verdict) []ledger.Entry {
-	entries := r.names.chain(0, r.t, v, ledger.Era{})
+	entries := r.names.appendChain(nil, 0, r.t, v, ledger.Era{})
 	if v.action == submitItself {
 		entries[len(entries)-1].Memo = ledger.Memo(r.contents)
 	}

@@ -73,11 +73,11 @@ func unlessPruned(err error) error {
 	return err
 }
 
-// FirstHold returns the position of the first hold with an undated key that is payable to the processor, or zero.
-func (v *View) FirstHold(key ledger.Key) (uint64, error) {
-	hold, _, err := v.History.FirstHold(key)
+// FirstHold is that of the history, also beyond the horizon.
+func (v *View) FirstHold(key ledger.Key, known uint64) (uint64, error) {
+	hold, err := v.History.FirstHold(key, known)
 	if old, forgotten := errors.AsType[*history.Forgotten](err); forgotten {
 		return old.Position, nil
 	}
-	return hold.Position, err
+	return hold, err
 }
