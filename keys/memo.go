@@ -148,6 +148,9 @@ func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash, length int) ([]b
 		if secret, err = k.key.ECDH(public); err != nil {
 			return nil, err
 		}
+		if secret, err = hkdf.Extract(sha256.New, secret, nil); err != nil { // the half of HKDF that is the same for every memo
+			return nil, err
+		}
 		k.mu.Lock()
 		if len(k.secrets) >= maxSecrets {
 			clear(k.secrets)
@@ -155,7 +158,7 @@ func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash, length int) ([]b
 		k.secrets[other] = secret
 		k.mu.Unlock()
 	}
-	return hkdf.Key(sha256.New, secret, nil, string(info[:]), length)
+	return hkdf.Expand(sha256.New, secret, string(info[:]), length)
 }
 
 // Code implements canon.Value. A party without a key takes no bytes for one.

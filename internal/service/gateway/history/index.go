@@ -156,6 +156,10 @@ func (q *query) searchRuns(v *view) error {
 		if q.full() || r.To.Position <= q.through {
 			continue
 		}
+		if !r.keys.mayHave(q.list) {
+			q.searched(r.To.Position)
+			continue
+		}
 		if err := q.searchRun(r); err != nil && r.retired.Load() {
 			return errRetired
 		} else if err != nil {

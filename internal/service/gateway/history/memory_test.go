@@ -16,7 +16,7 @@ func TestUnsavedEventsTakeAFifthOfAGatewaysMemory(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	for s.tailSize() < 2*s.pace.Records {
 		for _, chunk := range chunksOf(news, 0, 0) {
-			s.addToTail(chunk)
+			s.addToTail(chunk, func(*Event) {})
 		}
 	}
 	runtime.GC()

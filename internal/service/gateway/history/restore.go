@@ -18,6 +18,7 @@ func (s *Store) noteDamage(damage *logcache.Damage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.damaged[damage.Part] = true
+	s.show()
 }
 
 func (s *Store) damageMet() []*logcache.Part {
@@ -47,6 +48,7 @@ func (s *Store) dropDamaged() (bool, error) {
 	for _, part := range met {
 		delete(s.damaged, part)
 	}
+	s.show()
 	s.wake()
 	return dropped, nil
 }
@@ -115,7 +117,7 @@ func (s *Store) load(chain []*logcache.Part) error {
 			break
 		}
 		_, err = piece.scan(0, func(chunk page) bool {
-			s.addToTail(page{chunk.last, bytes.Clone(chunk.data)})
+			s.addToTail(page{chunk.last, bytes.Clone(chunk.data)}, func(*Event) {})
 			return true
 		})
 	}

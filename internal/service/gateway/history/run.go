@@ -31,7 +31,8 @@ const (
 type run struct {
 	*logcache.Part
 	runLayout
-	upper   sync.Map    // the nodes above the two lowest levels that have been read, by number
+	upper   sync.Map // the nodes above the two lowest levels that have been read, by number
+	keys    keySieve
 	retired atomic.Bool // it is in no new view, and its file may be gone
 }
 
@@ -55,11 +56,14 @@ var errRetired = errors.New("the file has been replaced")
 
 // writeRun makes a run of the postings that fill adds, in order.
 func writeRun(folder *logcache.Folder, from, to client.Cursor, l runLayout, fill func(add func(posting)) error) (*run, error) {
+	var keys []uint64
 	part, err := folder.Write(from, to, &l, func(d *logcache.Draft) error {
 		tree := treeWriter{draft: d}
 		err := fill(func(p posting) {
 			tree.add(0, p)
-			l.postings++
+			if l.postings++; isKeyList(p.list) && len(keys) <= maxSievedKeys {
+				keys = append(keys, p.list)
+			}
 		})
 		tree.finish()
 		return err
@@ -67,7 +71,7 @@ func writeRun(folder *logcache.Folder, from, to client.Cursor, l runLayout, fill
 	if err != nil {
 		return nil, err
 	}
-	return &run{Part: part, runLayout: l}, nil
+	return &run{Part: part, runLayout: l, keys: keySieveOf(keys)}, nil
 }
 
 // treeWriter has the unfinished node of each level. None of them is empty.

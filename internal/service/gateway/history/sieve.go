@@ -71,3 +71,31 @@ func (q *query) searchTail(v *view, i int) (looked int) {
 	}
 	return looked
 }
+
+// keySieve is a sieve of the key lists in a file of the index, or nil. Each payment that is delivered asks every file whether an earlier one
+// had its key. Only the small files that this program has written have one, of up to 8 MiB. They are most of the files.
+type keySieve []uint64
+
+const maxSievedKeys = 1 << 22
+
+func isKeyList(list uint64) bool { return list-list%listsOfAKind == keyLists }
+
+func keySieveOf(lists []uint64) keySieve {
+	if len(lists) > maxSievedKeys {
+		return nil
+	}
+	s := make(keySieve, len(lists)/postingsInAWord+1)
+	for _, list := range lists {
+		m := markOf(list)
+		s[m.word%len(s)] |= m.bits
+	}
+	return s
+}
+
+func (s keySieve) mayHave(list uint64) bool {
+	if s == nil || !isKeyList(list) {
+		return true
+	}
+	m := markOf(list)
+	return s[m.word%len(s)]&m.bits == m.bits
+}

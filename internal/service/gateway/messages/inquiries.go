@@ -28,7 +28,7 @@ func (x *exchange) inquire(ctx context.Context) error {
 			x.statuses[i] = iso20022.Rejection(rejectionIn(&payment.Entry))
 		default:
 			x.statuses[i] = iso20022.StatusOf(payment.Position, payment.Outcome, payment.Time, iso20022.Details{})
-			_, _ = x.lookForEnd(ctx, i, 0) // or it stays pending
+			_ = x.lookForEnd(ctx, i) // or it stays pending
 		}
 	}
 	for i := range x.open {

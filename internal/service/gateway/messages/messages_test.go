@@ -53,6 +53,7 @@ func TestAMessagePausesWhileTheHistoryCannotBeRead(t *testing.T) {
 	}
 
 	x := &exchange{Service: &Service{View: &view.View{History: store}}, transactions: make([]iso20022.Transaction, 1), statuses: []iso20022.Status{{Position: held}}}
+	x.openUntil = make([]uint64, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	var before, after runtime.MemStats

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -94,58 +94,91 @@ func undecidedBy(err error) iso20022.Status {
 	return iso20022.Status{}
 }
 
-// lookForEnd gives a transaction the status of its hold's end, if that lies after a position. It returns how far it looked.
-func (x *exchange) lookForEnd(ctx context.Context, i int, after uint64) (through uint64, err error) {
+// lookForEnd gives a transaction the status of its hold's end, if the history has that. Each search goes on from the last.
+func (x *exchange) lookForEnd(ctx context.Context, i int) error {
 	hold := x.statuses[i].Position
 	if x.statuses[i].Final() {
-		return math.MaxUint64, nil
+		return nil
 	}
-	end, through, err := x.End(ctx, hold, after)
-	if errors.Is(err, history.ErrNotIndexed) {
+	end, through, err := x.End(ctx, hold, x.openUntil[i])
+	switch {
+	case errors.Is(err, history.ErrNotIndexed):
 		x.statuses[i] = undecidedBy(err)
 		x.statuses[i].Position = hold
+	case end.Position != 0:
+		x.noteEnd(i, &end)
+	case err == nil:
+		x.openUntil[i] = through
 	}
-	if end.Position == 0 {
-		return through, err
-	}
-	if end.Overrules() {
-		x.statuses[i] = iso20022.Overruled(hold)
-		return math.MaxUint64, nil
-	}
+	return err
+}
+
+func (x *exchange) noteEnd(i int, end *history.Event) {
 	answer, _ := x.decrypt(&end.Entry, end.Position, end.Hold.To.Processor, end.Hold.From.Processor)
-	x.statuses[i] = iso20022.StatusOf(hold, end.Outcome, end.Time, answer)
+	x.statuses[i] = iso20022.StatusOf(end.Hold.Position, end.Outcome, end.Time, answer)
 	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
 		x.statuses[i] = x.statuses[i].InPart(paid, end.Hold.Amount)
 	}
-	return math.MaxUint64, nil
 }
 
 // awaitEnds waits until the hold of every transaction has ended, apart from some.
 func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
-	for after := uint64(0); !x.queued; {
-		through, failed := uint64(math.MaxUint64), false
-		for i := range x.open {
-			if overtime.Err() != nil {
-				return
-			}
-			if x.statuses[i].Position != 0 && !slices.Contains(except, i) {
-				looked, err := x.lookForEnd(ctx, i, after)
-				through, failed = min(through, looked), failed || err != nil
-			}
+	waiting := map[uint64][]int{} // by their hold
+	for i := range x.open {
+		if hold := x.statuses[i].Position; hold != 0 && !slices.Contains(except, i) {
+			waiting[hold] = append(waiting[hold], i)
 		}
-		if failed { // the history has what it could not read, so Await would return at once
-			select {
-			case <-time.After(view.RecheckEvery):
-			case <-ctx.Done():
-			}
+	}
+	if len(waiting) == 0 || x.queued {
+		return
+	}
+	watch := x.History.WatchEnds(slices.Collect(maps.Keys(waiting)))
+	defer watch.Stop()
+	for search := true; ; {
+		if search {
+			search = !x.lookForEnds(ctx, waiting)
 		}
-		if through == math.MaxUint64 || ctx.Err() != nil || x.History.Await(ctx, through+1) != nil {
+		if len(waiting) == 0 || ctx.Err() != nil {
 			return
 		}
-		after = through
+		news, again := watch.News, (<-chan time.Time)(nil)
+		if search {
+			news, again = nil, time.After(view.RecheckEvery)
+		}
+		select {
+		case <-news:
+		case <-again:
+		case <-ctx.Done():
+			return
+		}
+		ends, missed := watch.Take()
+		for k := range ends {
+			for _, i := range waiting[ends[k].Hold.Position] {
+				x.noteEnd(i, &ends[k])
+			}
+			delete(waiting, ends[k].Hold.Position)
+		}
+		search = search || missed
 	}
+}
+
+// lookForEnds takes from some transactions those whose holds have ended, and reports whether every search has succeeded.
+func (x *exchange) lookForEnds(ctx context.Context, waiting map[uint64][]int) (searched bool) {
+	overtime, _, cancel := x.Overtime(ctx)
+	defer cancel()
+	searched = true
+	for i := range x.open {
+		hold := x.statuses[i].Position
+		if overtime.Err() != nil {
+			return false
+		} else if slices.Contains(waiting[hold], i) && x.lookForEnd(ctx, i) != nil {
+			searched = false
+		}
+	}
+	maps.DeleteFunc(waiting, func(_ uint64, indexes []int) bool {
+		return !slices.ContainsFunc(indexes, func(i int) bool { return !x.statuses[i].Final() })
+	})
+	return searched
 }
 
 // paidAt returns the event that ended a payment: its own, unless it is a hold. That of an open hold is zero.

@@ -27,6 +27,7 @@ type Service struct {
 	settlement []api.AccountRange
 	backlog    sync.Map // a set of queuedName
 	old        oldPayments
+	delivered  delivered
 }
 
 // New returns a service that submits through p, and takes payments for customers on the settlement accounts and those that
