@@ -7,7 +7,7 @@ import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { Gateway, InDoubt, Refusal, type GatewayOptions, type Transfer } from "../src/index.js";
 
-type Reply = (response: ServerResponse) => void;
+type Reply = (response: ServerResponse, body?: string) => void;
 
 /** Serves the replies in turn, and the last one from then on. */
 async function serve(t: TestContext, ...replies: Reply[]) {
@@ -17,8 +17,9 @@ async function serve(t: TestContext, ...replies: Reply[]) {
       return void response.end(); // so only a call's own time runs out
     }
     const reply = replies[Math.min(requests.length, replies.length - 1)]!;
-    requests.push({ url: new URL(request.url!, url), body: await text(request), at: performance.now() });
-    reply(response);
+    const body = await text(request);
+    requests.push({ url: new URL(request.url!, url), body, at: performance.now() });
+    reply(response, body);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
@@ -81,6 +82,45 @@ test("a key is forgotten only if no gateway may hold a copy from the call", asyn
   assert.deepEqual(await pay(60_000, hangUp, results(forgotten)), forgotten);
   assert.deepEqual(await pay(60_000, problem(503, "learning"), results(committed("1", 7))), committed("1", 7));
   await assert.rejects(pay(500, hangUp), { name: "InDoubt", results: [pending("1")] });
+});
+
+test("calls of pay share a request, and each ends as it would have alone", async (t) => {
+  const judge: Reply = (response, body) => {
+    const sent: Transfer[] = JSON.parse(body!).transfers;
+    if (sent.some(({ amount }) => amount === "0") || sent.at(-1)!.linked) {
+      return problem(400, sent.at(-1)!.linked ? "invalid_chain" : "invalid_amount")(response);
+    }
+    results(...sent.map(({ key }) => (key === "9" ? pending(key) : committed(key, Number(key)))))(response);
+  };
+  const { requests, connect } = await serve(t, judge);
+  const gateway = connect();
+  const many = Array.from({ length: 1500 }, (_, i) => String(i + 100));
+  const paid = await Promise.all(many.map((key) => gateway.pay(transfer(key))));
+  assert.deepEqual([paid, requests.length], [many.map((key) => committed(key, Number(key))), 2]);
+
+  const [first, bad, linked, aborted, last] = [
+    gateway.pay(transfer("1")),
+    gateway.pay({ ...transfer("2"), amount: "0" }),
+    gateway.pay({ ...transfer("3"), linked: true }),
+    gateway.pay(transfer("4"), { signal: AbortSignal.abort() }),
+    gateway.pay(transfer("5")),
+  ];
+  await Promise.all([
+    assert.rejects(bad, refusal("invalid_amount")),
+    assert.rejects(linked, refusal("invalid_chain")),
+    assert.rejects(aborted, { name: "AbortError" }),
+  ]);
+  assert.deepEqual([await first, await last], [committed("1", 1), committed("5", 5)]);
+  assert.ok(requests.every(({ body }) => !body.includes('"key":"4"')));
+
+  const leaving = new AbortController();
+  const [answered, waiting] = ["8", "9"].map((key) => gateway.pay(transfer(key), { signal: leaving.signal }));
+  while (requests.filter(({ body }) => body.includes('"key":"9"')).length < 2) {
+    await new Promise((resolve) => setTimeout(resolve, 10));
+  }
+  leaving.abort();
+  await assert.rejects(waiting!, { name: "InDoubt", results: [pending("9")] });
+  assert.deepEqual(await answered, committed("8", 8));
 });
 
 test("1,024 balances fit a stock nginx's request line", async (t) => {

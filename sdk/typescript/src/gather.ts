@@ -1,0 +1,87 @@
+// Sends the transfers of many `pay` calls in one request, which costs Node a millisecond however few it has.
+// Each call still ends as it would have alone: it gets its own result, its own refusal, or its own doubt.
+import { InDoubt } from "./errors.js";
+import type { FinalResult } from "./submit.js";
+import { Watchdog } from "./transport.js";
+
+/** One transfer, as JSON. */
+export interface Written {
+  key: string;
+  text: string;
+}
+
+interface Call extends Written {
+  resolve(result: FinalResult): void;
+  reject(error: unknown): void;
+}
+
+interface Batch {
+  calls: Call[];
+  characters: number;
+  timer: ReturnType<typeof setTimeout>;
+}
+
+/** At three bytes a character, these stay within the megabyte that a stock proxy takes. */
+const [maxCalls, maxCharacters] = [1000, 256 << 10];
+/** How long a call waits for others while a request is under way. */
+const lingerMs = 5;
+
+export class Gatherer {
+  /** Only calls with the same signal can share a request, since an abort must stop its retries. */
+  private readonly batches = new Map<AbortSignal | undefined, Batch>();
+  private underWay = 0;
+
+  constructor(
+    private readonly send: (transfers: Written[], signal: AbortSignal) => Promise<FinalResult[]>,
+    private readonly timeoutMs: number,
+  ) {}
+
+  pay(transfer: Written, signal: AbortSignal | undefined): Promise<FinalResult> {
+    return new Promise((resolve, reject) => {
+      const open = this.batches.get(signal);
+      if (open && (open.calls.length === maxCalls || open.characters + transfer.text.length > maxCharacters)) {
+        void this.flush(signal);
+      }
+      const batch = this.batches.get(signal) ?? {
+        calls: [],
+        characters: 0,
+        timer: setTimeout(() => this.flush(signal), this.underWay > 0 ? lingerMs : 0),
+      };
+      batch.calls.push({ ...transfer, resolve, reject });
+      batch.characters += transfer.text.length;
+      this.batches.set(signal, batch);
+    });
+  }
+
+  private async flush(signal: AbortSignal | undefined): Promise<void> {
+    const { calls, timer } = this.batches.get(signal)!;
+    this.batches.delete(signal);
+    clearTimeout(timer);
+    const watchdog = new Watchdog(signal);
+    watchdog.arm(this.timeoutMs);
+    this.underWay++;
+    await this.settle(calls, watchdog.signal);
+    this.underWay--;
+    watchdog.close();
+  }
+
+  /** A gateway refuses a request whole, so each half is then sent by itself, until the calls at fault are alone. */
+  private async settle(calls: Call[], signal: AbortSignal): Promise<void> {
+    try {
+      (await this.send(calls, signal)).forEach((result, i) => calls[i]!.resolve(result));
+    } catch (error) {
+      if (error instanceof InDoubt) {
+        error.results.forEach((result, i) =>
+          result.status === "pending"
+            ? calls[i]!.reject(new InDoubt([result], error.cause))
+            : calls[i]!.resolve(result as FinalResult),
+        );
+      } else if (calls.length === 1 || signal.aborted) {
+        calls.forEach((call) => call.reject(error));
+      } else {
+        const half = calls.length >> 1;
+        await Promise.all([this.settle(calls.slice(0, half), signal), this.settle(calls.slice(half), signal)]);
+      }
+    }
+  }
+}
