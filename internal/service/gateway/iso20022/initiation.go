@@ -176,7 +176,7 @@ type File struct {
 
 // ReadFile is Read for such a file. A transaction that a gateway would log as Void has a fault.
 func (s *Scheme) ReadFile(data []byte, now time.Time) (*File, *Fault) {
-	top, fault := readTreeWithin(data, MaxFileBytes, maxFileElements)
+	top, fault := new(slab).readTreeWithin(data, MaxFileBytes, maxFileElements)
 	if fault != nil {
 		return nil, fault
 	}

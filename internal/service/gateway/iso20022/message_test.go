@@ -295,7 +295,7 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 		report := message.Report(statuses, now)
-		if _, fault := readTree(report); fault != nil && len(report) <= MaxBytes {
+		if _, fault := new(slab).readTree(report); fault != nil && len(report) <= MaxBytes {
 			t.Fatalf("the report is faulty: %v", fault)
 		}
 	})

@@ -1,5 +1,10 @@
 package iso20022
 
+import (
+	"slices"
+	"sync"
+)
+
 // A slab makes the elements of one tree, a few dozen at a time. One by one, they and their lists cost more than all else in reading it.
 // Whatever it gives out has no spare capacity, so appending to that disturbs nothing.
 type slab struct {
@@ -28,4 +33,30 @@ func (s *slab) list(children []*element) []*element {
 		return nil
 	}
 	return append(carve(&s.lists, len(children))[:0], children...)
+}
+
+// A plot is the room for one slab after another, which saves a third of a payer's garbage. Nothing may keep an element of an earlier one.
+type plot struct{ room slab }
+
+var plots = sync.Pool{New: func() any { return new(plot) }}
+
+// slab returns an empty one with room for some elements.
+func (p *plot) slab(size int) *slab {
+	p.clear()
+	p.room = slab{slices.Grow(p.room.elements, size)[:size], slices.Grow(p.room.lists, size)[:size]}
+	return new(p.room)
+}
+
+func (p *plot) clear() {
+	clear(p.room.elements)
+	clear(p.room.lists)
+	p.room = slab{p.room.elements[:0], p.room.lists[:0]}
+}
+
+// release gives a plot back to plots, unless it is larger than a few hundred payments need.
+func (p *plot) release() {
+	if cap(p.room.elements) <= 256*slabElements {
+		p.clear()
+		plots.Put(p)
+	}
 }

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -129,33 +130,82 @@ func (in inbox) inOrder(c *cursor, most int) (page []history.Event, err error) {
 	return page, err
 }
 
-// inTurn is inOrder for the payers whose turn it is, which get equal parts of the page. First it gives a queue to each payer that has come since.
+// inTurn is inOrder for the payers whose turn it is, which get equal parts of the page.
 func (in inbox) inTurn(c *cursor, most int) (page []history.Event, err error) {
-	full := false
+	if page, err = in.place(c, most); len(page) > 0 {
+		return page, err
+	}
+	const rounds = 3 // each gives away what the payers of the last have left
+	for round := 0; round < rounds && len(c.queues) > 0 && len(page) < most && err == nil; round++ {
+		turns := min(len(c.queues), most-len(page))
+		served := slices.Clone(c.queues[:turns])
+		page, err = in.serve(c, served, (most-len(page))/turns, page)
+		c.queues = append(c.queues[turns:], slices.DeleteFunc(served, func(q queue) bool { return q.after >= c.through })...)
+		if len(page) == 0 { // each has spent its budget, or has had nothing
+			break
+		}
+	}
+	return page, err
+}
+
+// place gives a queue to each payer that has come since the cursor. If one page holds all that waits, nobody needs a turn, and it returns that.
+func (in inbox) place(c *cursor, most int) (all []history.Event, err error) {
+	fits, full := len(c.queues) == 0, false
 	c.through, err = in.search(c, c.through, endOfLog, func(e *history.Event) bool {
 		if !c.has(e.Processor) {
-			if full = len(c.queues) == maxQueues; !full {
-				c.queues = append(c.queues, queue{e.Processor, e.Position - 1})
+			if full = len(c.queues) == maxQueues; full {
+				return false
 			}
+			c.queues = append(c.queues, queue{e.Processor, e.Position - 1})
 		}
-		return !full
+		if fits = fits && len(all) < most; fits {
+			all = append(all, *e)
+		}
+		return true
 	})
 	if full {
 		c.through--
 	}
-	for turns := min(len(c.queues), most); turns > 0 && err == nil; turns-- {
-		q, end := c.queues[0], len(page)+(most-len(page))/turns
-		q.after, err = in.search(c, q.after, c.through, func(e *history.Event) bool {
-			if e.Processor == q.payer {
-				page = append(page, *e)
+	if !fits || err != nil {
+		return nil, err
+	}
+	c.queues = nil
+	return all, nil
+}
+
+// serve adds to a page up to some messages from each of some queues. Those that overlap share a search, so sixty payers cost no more than one.
+func (in inbox) serve(c *cursor, queues []queue, each int, page []history.Event) ([]history.Event, error) {
+	type turn struct {
+		*queue
+		room int
+	}
+	waiting := make([]*turn, len(queues))
+	for i := range queues {
+		waiting[i] = &turn{&queues[i], each}
+	}
+	slices.SortFunc(waiting, func(a, b *turn) int { return cmp.Compare(a.after, b.after) })
+	for len(waiting) > 0 {
+		start, reached := waiting[0].after, map[ledger.ProcessorID]*turn{waiting[0].payer: waiting[0]}
+		waiting = waiting[1:]
+		through, err := in.search(c, start, c.through, func(e *history.Event) bool {
+			for ; len(waiting) > 0 && waiting[0].after < e.Position; waiting = waiting[1:] {
+				reached[waiting[0].payer] = waiting[0]
 			}
-			return len(page) < end
+			if t := reached[e.Processor]; t != nil {
+				if page, t.after, t.room = append(page, *e), e.Position, t.room-1; t.room == 0 {
+					delete(reached, e.Processor)
+				}
+			}
+			return len(reached) > 0
 		})
-		if c.queues = c.queues[1:]; q.after < c.through {
-			c.queues = append(c.queues, q)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range reached {
+			t.after = through
 		}
 	}
-	return page, err
+	return page, nil
 }
 
 // putBack makes a cursor give the end of its last page again, before anything else.

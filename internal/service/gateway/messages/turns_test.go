@@ -105,6 +105,23 @@ func TestPayersGetEqualPartsOfAPage(t *testing.T) {
 	}
 }
 
+func TestManyPayersShareASearch(t *testing.T) {
+	var log paymentsFrom
+	for i := range 30_000 {
+		log = append(log, ledger.ProcessorID(1+i%2*(i/2%60))) // one has over half
+	}
+	read, delivered := 0, 0
+	counted := func(after uint64, visit func(*history.Event) bool) (uint64, error) {
+		return log.events(after, func(e *history.Event) bool { read++; return visit(e) })
+	}
+	for c, pages := new(cursor), 0; delivered < len(log); pages++ {
+		page, err := inbox{0, counted}.inTurn(c, 1000)
+		if delivered += len(page); err != nil || pages > 40 || read > 6*len(log) {
+			t.Fatalf("%d pages have %d messages, after %d events were read: %v", pages, delivered, read, err)
+		}
+	}
+}
+
 func TestARecallIsInTheShareOfItsPayment(t *testing.T) {
 	recall := history.Event{Position: 2 * stripe, Entry: ledger.Entry{Memo: "why", Reference: iso20022.Case{Payment: stripe}.Reference()}}
 	if (share{0, 2}).has(&recall) || !(share{1, 2}).has(&recall) {
