@@ -114,6 +114,10 @@ func (x *exchange) lookForEnd(ctx context.Context, i int) error {
 }
 
 func (x *exchange) noteEnd(i int, end *history.Event) {
+	if end.Overrules() {
+		x.statuses[i] = iso20022.Overruled(end.Hold.Position)
+		return
+	}
 	answer, _ := x.decrypt(&end.Entry, end.Position, end.Hold.To.Processor, end.Hold.From.Processor)
 	x.statuses[i] = iso20022.StatusOf(end.Hold.Position, end.Outcome, end.Time, answer)
 	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
