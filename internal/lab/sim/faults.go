@@ -236,7 +236,7 @@ func wrongClock(w *world) func() {
 		for _, m := range victims {
 			running := m.up()
 			m.kill()
-			m.clock, m.clockSetAt = clock{w.between(-offset, offset), w.between(slow, fast)}, w.now
+			m.clock, m.clockSetAt = w.clockOf(w.between(-offset, offset), w.between(slow, fast)), w.now
 			if m.clock.offset -= w.now * m.clock.drift / 1000; running {
 				m.start()
 			}

@@ -173,7 +173,7 @@ func justInTime(m *machine) {
 
 // tooEarly proposes rounds before they are due, and dates its headers in the future or the past.
 func tooEarly(m *machine) {
-	m.clock = clock{pick(m.w.random, 0, -1400*ms, 1400*ms, 3*time.Second, time.Minute, time.Hour), pick[time.Duration](m.w.random, 0, 300, 2000)}
+	m.clock = m.w.clockOf(pick(m.w.random, 0, -1400*ms, 1400*ms, 3*time.Second, time.Minute, time.Hour), pick[time.Duration](m.w.random, 0, 300, 2000))
 }
 
 // unfairFencer gives no grace, or pretends not to have seen one committee's certificates.

@@ -27,6 +27,10 @@ type model struct {
 	generations map[ledger.ProcessorID]uint64 // of each processor's last bundle
 	voided      map[ledger.ProcessorID]uint64 // the last generation that an amendment has ended
 	chain       []ledger.Logged               // transfers that wait for the last of their chain
+
+	limits  map[ledger.ProcessorID]ledger.Limits
+	used    map[allowance]int64
+	permits map[grantor]permitted
 }
 
 type ownKey struct {
@@ -61,6 +65,7 @@ func newModel(w *world) *model {
 		logged: map[ownKey]placed{}, bundles: map[ledger.BundleID]uint64{}, profiles: map[ledger.Account][]byte{},
 		holds: map[uint64]ledger.Hold{}, standings: map[ledger.Account][]standing{},
 		suspended: map[ledger.ProcessorID]bool{}, voided: map[ledger.ProcessorID]uint64{}, generations: map[ledger.ProcessorID]uint64{},
+		limits: map[ledger.ProcessorID]ledger.Limits{}, used: map[allowance]int64{}, permits: map[grantor]permitted{},
 	}
 }
 
@@ -72,6 +77,9 @@ func (m *model) balanceAt(account ledger.Account, height uint64) int64 {
 	}
 	if founders := m.w.founding.Genesis.Processors; int(account.Processor) < len(founders) && account.Index < founders[account.Processor].Accounts {
 		return founders[account.Processor].OpeningBalance
+	}
+	if account == treasury {
+		return 0
 	}
 	return -1
 }

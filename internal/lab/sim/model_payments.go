@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,9 +12,9 @@ import (
 
 // standing is what an account has beside its available balance, from a height on.
 type standing struct {
-	height            uint64
-	held              int64
-	frozen, embargoed bool
+	height                    uint64
+	held                      int64
+	frozen, embargoed, closed bool
 }
 
 func (m *model) standingAt(account ledger.Account, height uint64) standing {
@@ -28,9 +29,16 @@ func (m *model) standingAt(account ledger.Account, height uint64) standing {
 func (m *model) add(account ledger.Account, height uint64, available, held int64) {
 	m.set(account, height, m.balanceAt(account, height)+available)
 	if held != 0 {
-		was := m.standingAt(account, height)
-		m.standings[account] = append(m.standings[account], standing{height, was.held + held, was.frozen, was.embargoed})
+		m.restand(account, height).held += held
 	}
+}
+
+// restand returns an account's standing from a height on, for the caller to change.
+func (m *model) restand(account ledger.Account, height uint64) *standing {
+	next := m.standingAt(account, height)
+	next.height = height
+	m.standings[account] = append(m.standings[account], next)
+	return &m.standings[account][len(m.standings[account])-1]
 }
 
 // judge checks the outcome of an entry that concerns money. It waits for the last transfer of a chain.
@@ -51,6 +59,12 @@ func (m *model) judge(l *ledger.Logged, height uint64) {
 		m.expect(l, m.touch(l, height))
 	case l.Kind == ledger.Embargo || l.Kind == ledger.Lift:
 		m.expect(l, m.embargo(l, height))
+	case l.Kind == ledger.Issue:
+		m.expect(l, m.issue(l, height))
+	case l.Kind == ledger.Permit:
+		m.expect(l, m.permit(l, height))
+	case l.Kind == ledger.Close:
+		m.expect(l, m.close(l.From, height))
 	case (l.Kind == ledger.Amend || l.Kind == ledger.Upgrade) && l.Outcome == ledger.Posted:
 		m.amend(l.Body)
 	}
@@ -69,6 +83,7 @@ func (m *model) expect(l *ledger.Logged, want ledger.Outcome) {
 func (m *model) judgeChain(height uint64) {
 	chain := m.chain
 	m.chain = m.chain[:0]
+	permits := maps.Clone(m.permits)
 	for i := range chain {
 		outcome := m.outcomeOf(&chain[i], height)
 		if outcome == ledger.Posted || outcome == ledger.Held {
@@ -76,6 +91,7 @@ func (m *model) judgeChain(height uint64) {
 			continue
 		}
 		m.expect(&chain[i], outcome)
+		m.permits = permits
 		for j := range chain {
 			if j < i {
 				m.pay(&chain[j], height, -1)
@@ -108,10 +124,16 @@ func (m *model) outcomeOf(l *ledger.Logged, height uint64) ledger.Outcome {
 		return ledger.SameAccount
 	case l.HoldUntil != 0 && m.now >= l.HoldUntil:
 		return ledger.Expired
-	case m.suspended[l.From.Processor] || m.suspended[l.To.Processor]:
+	case m.suspended[l.From.Processor] && l.To != treasury || m.suspended[l.To.Processor]:
 		return ledger.Suspended
-	case m.standingAt(l.From, height).frozen || m.standingAt(l.From, height).embargoed:
+	case m.standingAt(l.From, height).closed || m.standingAt(l.To, height).closed:
+		return ledger.AccountClosed
+	case !m.letsOut(l, height):
 		return ledger.AccountFrozen
+	case exceeds(l.Amount, m.limits[l.Processor].LargestPayment):
+		return ledger.OverPaymentLimit
+	case m.overDaily(l):
+		return ledger.OverDailyLimit
 	case from < l.Amount:
 		return ledger.InsufficientFunds
 	case l.HoldUntil == 0:
@@ -135,6 +157,9 @@ func (m *model) outcomeOf(l *ledger.Logged, height uint64) ledger.Outcome {
 
 // pay carries out a transfer if sign is 1, and takes it back if sign is -1.
 func (m *model) pay(l *ledger.Logged, height uint64, sign int64) {
+	if m.count(l, sign); sign > 0 {
+		m.usePermits(l.From)
+	}
 	if l.HoldUntil == 0 {
 		m.add(l.From, height, -sign*l.Amount, 0)
 		m.add(l.To, height, sign*l.Amount, 0)
@@ -149,24 +174,29 @@ func (m *model) pay(l *ledger.Logged, height uint64, sign int64) {
 
 func (m *model) resolve(l *ledger.Logged, height uint64) ledger.Outcome {
 	h, open := m.holds[l.Resolves]
+	overrules := l.Processor == ledger.Authority && l.Kind == ledger.Refuse && (m.suspended[h.From.Processor] || m.standingAt(h.From, height).embargoed)
 	switch {
-	case !open || h.To.Processor != l.Processor || m.now >= h.Until:
+	case !open || h.To.Processor != l.Processor && !overrules || m.now >= h.Until:
 		return ledger.UnknownHold
+	case l.Amount > h.Amount:
+		return ledger.Invalid
 	case l.Kind == ledger.Accept && m.suspended[l.Processor]:
 		return ledger.Suspended
 	case l.Kind == ledger.Accept:
-		m.end(h, h.To, height)
+		m.end(h, cmp.Or(l.Amount, h.Amount), height)
 		return ledger.Posted
+	case h.To.Processor != l.Processor:
+		m.w.result.Events["hold refused by the authority"]++
 	}
-	m.end(h, h.From, height)
+	m.end(h, 0, height)
 	return ledger.Released
 }
 
-// end hands a hold's money over, as the doing of the last entry.
-func (m *model) end(h ledger.Hold, to ledger.Account, height uint64) {
+// end pays so much of a hold and gives back the rest, as the doing of the last entry.
+func (m *model) end(h ledger.Hold, paid int64, height uint64) {
 	delete(m.holds, h.Position)
-	m.add(h.From, height, 0, -h.Amount)
-	m.add(to, height, h.Amount, 0)
+	m.add(h.From, height, h.Amount-paid, -h.Amount)
+	m.add(h.To, height, paid, 0)
 	m.entries[len(m.entries)-1].ended = h
 }
 
@@ -175,8 +205,11 @@ func (m *model) touch(l *ledger.Logged, height uint64) ledger.Outcome {
 	switch {
 	case available < 0:
 		return ledger.UnknownAccount
+	case l.Kind != ledger.Attest && now.closed:
+		return ledger.AccountClosed
 	case l.Kind != ledger.Attest:
-		m.standings[l.From] = append(m.standings[l.From], standing{height, now.held, l.Kind == ledger.Freeze, now.embargoed})
+		m.restand(l.From, height).frozen = l.Kind == ledger.Freeze
+		delete(m.permits, grantor{l.From, l.Processor})
 	case l.Balance != ledger.Balance{Available: available, Held: now.held, Frozen: now.frozen || now.embargoed}:
 		m.w.fail("position %d attests %+v, but replay gives %d and %+v", l.Position, l.Balance, available, now)
 	}
@@ -184,14 +217,16 @@ func (m *model) touch(l *ledger.Logged, height uint64) ledger.Outcome {
 }
 
 func (m *model) embargo(l *ledger.Logged, height uint64) ledger.Outcome {
-	switch now := m.standingAt(l.To, height); {
+	switch {
 	case l.Processor != ledger.Authority:
 		return ledger.Unauthorized
 	case m.balanceAt(l.To, height) < 0:
 		return ledger.UnknownAccount
-	default:
-		m.standings[l.To] = append(m.standings[l.To], standing{height, now.held, now.frozen, l.Kind == ledger.Embargo})
+	case m.standingAt(l.To, height).closed:
+		return ledger.AccountClosed
 	}
+	m.restand(l.To, height).embargoed = l.Kind == ledger.Embargo
+	delete(m.permits, grantor{l.To, l.Processor})
 	return ledger.Posted
 }
 
@@ -203,6 +238,9 @@ func (m *model) amend(body []byte) {
 	}
 	for _, s := range a.Suspensions {
 		m.suspended[s.Processor] = s.Suspended
+	}
+	for _, change := range a.Limits {
+		m.limits[change.Processor] = change.Limits
 	}
 	for _, k := range a.ProcessorKeys {
 		m.voided[k.Processor] = m.generations[k.Processor]
@@ -263,15 +301,16 @@ func (m *model) lapse(block *proof.Block) {
 			position: m.position, time: m.now, outcome: ledger.Lapsed, processor: h.From.Processor,
 			entry: ledger.Entry{Kind: ledger.Lapse, Resolves: h.Position},
 		})
-		m.end(h, h.From, block.Header.Height)
+		m.end(h, 0, block.Header.Height)
 		m.w.result.Events["hold lapsed"]++
 	}
 }
 
 // concerns reports whether a processor must be told of the entry.
 func (p *placed) concerns(processor ledger.ProcessorID) bool {
-	paid := p.entry.Kind == ledger.Transfer && (p.outcome == ledger.Posted || p.outcome == ledger.Held)
+	paid := (p.entry.Kind == ledger.Transfer || p.entry.Kind == ledger.Issue) && (p.outcome == ledger.Posted || p.outcome == ledger.Held)
 	embargo := (p.entry.Kind == ledger.Embargo || p.entry.Kind == ledger.Lift) && p.outcome == ledger.Posted
 	party := p.ended.Position != 0 && (p.ended.From.Processor == processor || p.ended.To.Processor == processor)
-	return p.processor == processor || (paid || embargo) && p.entry.To.Processor == processor || party
+	permit := p.entry.Kind == ledger.Permit && p.outcome == ledger.Posted && p.entry.From.Processor == processor
+	return p.processor == processor || (paid || embargo) && p.entry.To.Processor == processor || party || permit
 }

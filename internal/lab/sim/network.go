@@ -69,7 +69,7 @@ type network struct {
 }
 
 func (w *world) addHost(name string, peer wire.Peer, region int) *host {
-	h := &host{index: len(w.hosts), name: name, peer: peer, region: region % len(oneWay)}
+	h := &host{index: len(w.hosts), name: name, peer: peer, region: region % len(oneWay), clock: w.clockOf(0, 0)}
 	w.hosts, w.byPeer[peer] = append(w.hosts, h), append(w.byPeer[peer], h)
 	return h
 }

@@ -37,7 +37,7 @@ func (s *sender) knock() {
 // observe answers an Inquiry by the referee's log and the true time, unless the sender lies.
 func (s *sender) observe(from *host, m *wire.Inquiry) {
 	h := &s.w.referee.head().Block.Header
-	word := &wire.Observation{Nonce: m.Nonce, Clock: clock{}.read(s.w.now).UnixNano(), Height: h.Height, Position: h.Position, Time: h.Time}
+	word := &wire.Observation{Nonce: m.Nonce, Clock: s.clock.read(s.w.now).UnixNano(), Height: h.Height, Position: h.Position, Time: h.Time}
 	if s.perjure == nil || s.perjure(from, word) {
 		s.w.send(s.host, wire.Envelope{To: from.peer, Message: word})
 	}

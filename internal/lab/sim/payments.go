@@ -17,6 +17,11 @@ func payments(w *world) {
 	if w.chance(0.5) {
 		w.govern()
 	}
+	w.trade()
+}
+
+// trade has the clients pay in a storm.
+func (w *world) trade() {
 	pick(w.random, everything, catchUp, unlucky, func(w *world) { w.duel(); w.storm(processFaults) })(w)
 	for _, c := range w.clients {
 		w.every(beat/2, func() bool {

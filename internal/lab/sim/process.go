@@ -43,6 +43,9 @@ type clock struct{ offset, drift time.Duration }
 
 var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// clockOf returns a clock of this world, which may begin before dawn.
+func (w *world) clockOf(offset, drift time.Duration) clock { return clock{offset - w.shape.Eve, drift} }
+
 func (c clock) read(now time.Duration) time.Time { return dawn.Add(c.offset + now + now*c.drift/1000) }
 
 // reaches returns a moment at which the clock has just reached t.

@@ -174,7 +174,11 @@ func (w *world) checkDisk(m *machine) {
 		if state.Books().Exists(account) {
 			amount = state.AllBalances()[account.Processor.Book()][account.Index]
 		}
-		if want := model.balanceAt(account, state.Height()); amount != want {
+		want := model.balanceAt(account, state.Height())
+		if model.standingAt(account, state.Height()).closed {
+			want = ledger.ClosedBalance
+		}
+		if amount != want {
 			w.fail("at height %d, %s has %d in account %s, but replay gives %d", state.Height(), m.name, amount, account, want)
 		}
 	}

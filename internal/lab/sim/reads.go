@@ -88,7 +88,7 @@ func (c *client) checkBalances(r *request, got writer.Balances) {
 	}
 	for i, account := range []ledger.Account{r.entry.From, r.entry.To} {
 		want := referee.model.standingAt(account, height)
-		if got.Held[i] != want.held || got.Frozen[i] != (want.frozen || want.embargoed) || got.Embargoed[i] != want.embargoed {
+		if got.Held[i] != want.held || got.Frozen[i] != (want.frozen || want.embargoed) || got.Embargoed[i] != want.embargoed || got.Closed[i] != want.closed {
 			c.w.fail("wrong answer: %s read %+v of %s, but replay gives %+v", c.name, got, account, want)
 		}
 	}

@@ -42,6 +42,7 @@ var Scenarios = []Scenario{
 	{"coded-history", 0, codable, codedHistory},
 	{"forged-reads", 0, readable, forgedReads},
 	{"payments", 0, payable, payments},
+	{"controls", 0, controllable, controls},
 	{"stuck", 0, stickable, sticking},
 	{"stale-report", 0, ambushable, staleReport},
 	{"counterfeit", 0, small, counterfeit},

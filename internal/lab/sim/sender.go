@@ -72,7 +72,11 @@ func (s *sender) offer() bool {
 
 func (s *sender) sign() *ledger.Bundle {
 	if s.writer.Processor == ledger.Authority {
-		return s.writer.Bundle(s.w.order())
+		var entries []ledger.Entry
+		if s.w.orders != nil {
+			entries = s.w.orders()
+		}
+		return s.writer.Bundle(append(entries, s.w.order())...)
 	}
 	entries := make([]ledger.Entry, 1+s.w.random.IntN(3))
 	for i := range entries {

@@ -26,6 +26,7 @@ type Shape struct {
 	BatchWork                  uint32        // each processor's quota; the usual one if zero
 	Round                      time.Duration // the usual one if zero; faults and clients keep their pace whatever it is
 	Storm                      time.Duration
+	Eve                        time.Duration   // how long before a midnight it begins
 	BLS                        bool            // real vote signatures
 	Encoded                    bool            // messages go through their encoding, and not by pointer
 	Protocol                   ledger.Protocol // to begin with; the latest if zero
@@ -90,6 +91,7 @@ type world struct {
 	// spareKeys are the long-term keys that amendments may give the clients' processors, in turn.
 	spareKeys map[ledger.ProcessorID][]*keys.Private
 
+	orders   func() []ledger.Entry        // if not nil, it adds to each of the authority's bundles
 	numbers  uint32                       // the last given to a request or a connection
 	reseated bool                         // amendments add and remove validators, and count on being the only ones
 	amending *ledger.Bundle               // holds the latest amendment
