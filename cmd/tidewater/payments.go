@@ -373,7 +373,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 		standing = "not current"
 	}
 	if h.Suspended {
-		standing += "\nsuspended  it can neither pay nor be paid"
+		standing += "\nsuspended  it can neither be paid nor pay another processor"
 	}
 	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlog's time %s, which is %s",
 		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.Time.Format(time.RFC3339), standing)
