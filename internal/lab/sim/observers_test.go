@@ -11,5 +11,5 @@ func TestClocksThatAreAllFastAtAStartDateNoHeader(t *testing.T) {
 }
 
 func TestSnapshotsOfEveryMachineSealNoSecondLog(t *testing.T) {
-	requireReached(t, sweep(t, *seeds/100, only(t, "snapshots")), "every machine set back", "waiting_for_processors", "resumed")
+	requireReached(t, sweep(t, *seeds/30, only(t, "snapshots")), "every machine set back", "waiting_for_processors", "resumed")
 }

@@ -72,7 +72,7 @@ func started() (*Pacemaker, *testnet.Sealer) {
 
 func (p *Pacemaker) stepAt(now time.Time) env.Deadlines {
 	p.env.Now = now
-	p.env.Timing = p.BeginStep(now)
+	p.env.Timing = p.BeginStep(now, 0)
 	return p.env.Timing
 }
 
@@ -118,7 +118,7 @@ func TestOnePauseRestartsOthersTimeAndTwoStretchIt(t *testing.T) {
 	usual := p.stepAt(p.Due(1))
 	pause := func() env.Deadlines {
 		p.env.Now = p.env.Now.Add(300 * ms)
-		return p.BeginStep(p.steppedAt)
+		return p.BeginStep(p.steppedAt, 0)
 	}
 	once, first := pause(), p.env.Now
 	if once.Height != usual.Height || once.Skew != usual.Skew+300*ms || p.PausedUntil() != first {

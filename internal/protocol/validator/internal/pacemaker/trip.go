@@ -26,7 +26,8 @@ type trips struct {
 	commits [8]time.Duration
 	next    int
 
-	needs [ledger.MaxCommittees]need
+	needs   [ledger.MaxCommittees]need
+	drafted proof.Committees // the open height's draft needs their votes
 }
 
 // need is the trip that one committee seems to need. It may be dead instead, and then no wait helps.
@@ -45,14 +46,15 @@ func (t *trips) sawCommit(took time.Duration) {
 // left returns what has not been forgotten of the trip.
 func (n *need) left(now time.Time) time.Duration { return n.trip - now.Sub(n.at)/tripMemory }
 
+// SawDraft takes in whose votes the open height needs.
+func (p *Pacemaker) SawDraft(endorsers proof.Committees) { p.trips.drafted = endorsers }
+
 // SawClosing takes in a sealed slot, whether its batch had come, and when its draft did, or the zero time. A committee that orders
 // nothing for long holds up the log only briefly in every other window, in case a distant member has come back.
 func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool, draftAt time.Time) {
 	n, grace, params := &p.trips.needs[slot.Committee], p.usual.Grace, p.env.Params
 	if slot.HasBatch() {
-		if n.futile {
-			*n = need{}
-		}
+		n.futile = false
 		// Its quorum has answered once before the draft and once after it. If both were quick, members were absent, and not distant.
 		if took := max(draftAt.Sub(p.Due(slot.Round)), p.env.Now.Sub(draftAt)); !draftAt.IsZero() && took < n.left(p.env.Now) {
 			n.trip, n.at = took, p.env.Now
@@ -78,11 +80,26 @@ func (p *Pacemaker) trip() time.Duration {
 	t := &p.trips
 	trip := slices.Min(t.commits[:])
 	for c := range p.env.Params.Committees {
-		if n := &t.needs[c]; n.trip > 0 && !n.futile {
+		if n := &t.needs[c]; n.trip > 0 && (t.drafted.Has(int(c)) || !n.futile && !p.spared(int(c))) {
 			trip = max(trip, n.left(p.env.Now))
 		}
 	}
 	return p.bounded(trip)
+}
+
+// spared reports whether a committee is stalled, while others do its lane's work. Nobody then waits for it on the chance that it is only distant.
+func (p *Pacemaker) spared(committee int) bool {
+	at := p.env.Log.Epoch()
+	return at.Stalled().Has(committee) && at.StandIns(p.env.Params, committee) > 0
+}
+
+// headStart returns how much sooner a committee proposes, so that it can show that it is back without anyone's waiting for it.
+// That is the longest trip, once it has been spared for a window.
+func (p *Pacemaker) headStart(committee int) time.Duration {
+	if since := p.trips.needs[committee].since; since == 0 || p.env.Round() < since+p.env.Params.Window || !p.spared(committee) {
+		return 0
+	}
+	return maxTrip * p.usual.Grace
 }
 
 // DeadlinesFor returns the deadlines for a committee's slots. One that seems dead gets none of the time that others have needed.

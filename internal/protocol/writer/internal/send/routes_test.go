@@ -53,3 +53,16 @@ func TestADeadCommitteesStandInIsUsedAfterOneLateAnswer(t *testing.T) {
 		t.Errorf("at %d of %d moments the bundle does not go to the stalled committee's stand-in", wasted, tries)
 	}
 }
+
+// A leader whose clock is fast fills its slots as soon as they are open. If it is one of two, it is also the lower median.
+func TestOneOfTwoLeadersFastClockDelaysNoBundle(t *testing.T) {
+	const fast, right = 0, 2 // both of lane 0
+	r, due := fourCommittees(0)
+	for id, slack := range map[ledger.ValidatorID]time.Duration{fast: -time.Second, right: Margin} {
+		r.onBooking(Slot{Round: 100, Leader: id}, due.Add(-Margin), &wire.Booking{Slack: slack, Booked: slack > 0}, ledger.MaxProcessors)
+	}
+	s := r.Aim(due.Add(30*time.Millisecond), ledger.BundleID{Number: 2}, 0, func(ledger.ValidatorID) bool { return false }, anySlot)
+	if s.Committee != right || s.Round > 102 {
+		t.Errorf("just after round 100, a bundle is for committee %d in round %d", s.Committee, s.Round)
+	}
+}

@@ -1,0 +1,130 @@
+// Package load says how much the fleet should be asked to order. Every validator holds every batch that waits for its seal,
+// so each can see the backlog for itself, and whose it is. Nothing here can cause a wrong answer.
+//
+// There is a budget for the bytes that are on their way into the log: what the fleet seals in under a second. Each processor
+// has a part of that, its credit, and keeps the rest of its backlog. So nothing need be refused, fenced or sent again.
+// A writer that does not listen meets its share of each slot, in package mempool.
+package load
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/pacemaker"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/slots"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+const (
+	// mostStrain bounds by how many times a queue shrinks the budget.
+	mostStrain = 4
+	// spansRemembered is over how long the log's rate is taken. One block says little, since it may have been executed ahead.
+	spansRemembered = 4
+	// leastRounds is how many rounds' batches it takes to account for a whole budget.
+	leastRounds = 6
+)
+
+// Gauge is one validator's measure of the load.
+type Gauge struct {
+	env   *env.Env
+	pace  *pacemaker.Pacemaker
+	slots *slots.Store
+
+	span time.Duration // how long the budget's bytes should take
+
+	lately   usage // a moving average of what is logged in a span
+	sealedAt time.Time
+}
+
+// usage is some bytes, by book.
+type usage struct {
+	by  []float64
+	all float64
+}
+
+func (u *usage) add(book int, bytes float64) {
+	for len(u.by) <= book {
+		u.by = append(u.by, 0)
+	}
+	u.by[book], u.all = u.by[book]+bytes, u.all+bytes
+}
+
+// New returns the gauge of an idle log.
+func New(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store) *Gauge {
+	return &Gauge{env: e, pace: pace, slots: held, span: epoch.Tuned(e.Params).Span * 5 / 7, sealedAt: e.Now}
+}
+
+// Sealed takes in a block.
+func (g *Gauge) Sealed(s *env.Summary) {
+	took, memory := float64(g.env.Now.Sub(g.sealedAt)), float64(spansRemembered*g.span)
+	kept := max(1-took/memory, 0)
+	for book := range g.lately.by {
+		g.lately.by[book] *= kept
+	}
+	g.lately.all, g.sealedAt = g.lately.all*kept, g.env.Now
+	for b := range env.Logged(s.Block) {
+		g.lately.add(b.ID.Processor.Book(), float64(b.Size())*float64(g.span)/max(took, memory))
+	}
+}
+
+// budget returns how many bytes may be on their way. A fleet that is slow for another reason than its load must not
+// throttle itself, so that is at least what full batches carry in a third of a span. Only signs of a queue make it less.
+func (g *Gauge) budget() float64 {
+	params := g.env.Params
+	least := float64(params.BatchBytes) * float64(params.Wave) * float64(g.span/3) / float64(params.Round)
+	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all)
+}
+
+// backlog returns what waits in the slots that are due. Liars can fill their batches with what cannot be logged, or add
+// forgeries that nobody has checked yet. So the first does not count, and no batch counts for more than its part.
+func (g *Gauge) backlog() (held usage) {
+	params, books := g.env.Params, g.env.Log.Books()
+	most, seen := g.budget()/float64(leastRounds*params.Wave), map[ledger.BundleID]bool{}
+	for round := g.env.Round() + 1; round <= g.pace.Round(); round++ {
+		for lane := range int(params.Wave) {
+			batch := g.slots.Get(round, params.CommitteeAt(round, lane)).Proposed
+			if batch == nil {
+				continue
+			}
+			weight := min(most/float64(batch.Size()), 1)
+			for _, b := range batch.Bundles {
+				book := books.Of(b.ID.Processor)
+				if book != nil && book.Generation == b.ID.Generation && !books.Spent(b.ID) && !seen[b.ID] {
+					seen[b.ID] = true
+					held.add(b.ID.Processor.Book(), weight*float64(b.Size()))
+				}
+			}
+		}
+	}
+	return held
+}
+
+// Advise tells a processor its credit. Writers of older protocols could not read that.
+func (g *Gauge) Advise(to wire.Peer) {
+	if processor := ledger.ProcessorID(to.ID); g.env.Log.Roster().Protocol >= ledger.Protocol6 && g.env.Log.Books().Of(processor) != nil {
+		g.env.Reply(to, &wire.Credit{Bytes: uint32(min(g.credit(processor), math.MaxInt32))})
+	}
+}
+
+// credit returns how many bytes a processor may have on their way. The busiest gets the part of the budget that it has of the
+// traffic. Any other may at least double, up to that, so all who want more come to get the same. What is spare is shared out equally.
+func (g *Gauge) credit(processor ledger.ProcessorID) int {
+	budget, used := g.budget(), g.backlog()
+	spare := max(budget-used.all, budget/4)
+	for book, bytes := range g.lately.by {
+		used.add(book, bytes)
+	}
+	used.add(processor.Book(), 1)
+	senders := 0
+	for _, bytes := range used.by {
+		if bytes >= 1 {
+			senders++
+		}
+	}
+	own, scale := used.by[processor.Book()], budget/used.all
+	return int(min(own*max(scale, 2), slices.Max(used.by)*scale) + spare/float64(senders))
+}

@@ -1,0 +1,66 @@
+# Credit, and fences only where they help
+
+Date: 2027-01-09. Commit: 99ada1f. Status: current.
+
+## The problem
+
+Four validators on one core carry about 400,000 transfers a second. Offered more, they carried as little as 60,000 to 330,000, received each byte two or three times, and replaced sound leaders every few seconds.
+We traced every proposal, draft and fence ([the patch](pressure-trace.patch)). The order of events was always the same:
+
+1. Slots admit 48 MB a second, and a second of them is open. So five seconds of work is under way before anything pushes back.
+2. Votes queue behind that work. The first certificate comes 220 ms after its round, and the slot is fenced, although no other slot is ready.
+3. Its bundles come again. The leader's one thread parses sixty writers' copies before its own loop runs, so its next answers are later still.
+4. A fenced round counts as progress, so the pipeline never shrinks.
+
+## What was tried
+
+Each figure is one run of 15 s at 700,000 a second, on a machine whose other cores were busy. Its speed drifted by a third, so the counts say more than the rates.
+
+| Variant | Sealed a second | Slots not ordered | Bytes of `Submit` for a transfer, at each validator (6.5 is one copy) | New leaders |
+|---|---|---|---|---|
+| As it was | 326,000 | 26 of 152 | 43 | 3 |
+| A credit in bytes a second, given only when the log is crowded | 213,000; 292,000 | 64 of 148; 33 of 114 | 117; 38 | 7; 3 |
+| That, with fences that wait while most slots are late | 126,000 | 41 of 111 | 114 | 4 |
+| **A credit of bytes that are not yet logged,** with those fences, and a budget from the last block | 503,000 | 0 of 145 | 11.9 | 0 |
+| **The same, with the log's rate taken over two seconds** | 456,000; 378,000 | 0 of 199; 0 of 172 | 7.0; 7.6 | 0 |
+
+At 1.8 million a second, the old code sealed 277,000 with 56 bytes of `Submit` and five new leaders, and the last variant 374,000 with 7.2 and none.
+
+- **A rate does not work.** It needs the leader's answer, and the leader is the one that is late. With a second of delay in the loop, the credit swung between 18 KB a second and no limit. A window needs no answer: it is closed until a seal opens it.
+- **One block's rate is no measure.** A block that was executed ahead looked like 40 MB a second, and the budget swung twelvefold.
+- **Shares in proportion to use are not fair,** by argument. Of two processors that flood beside 58 quiet ones, the later would take minutes to catch up. So the busiest sets a level, and anyone may double up to it.
+- **Leaving each processor room to grow throttles the busiest,** by calculation. If the others count three times, it is held to a fifth of what it needs at 600,000 a second.
+- **A budget that follows only the rate spirals down** when heights are slow for another reason: less is admitted, so less is sealed. Hence the floor of 8 MiB, which only signs of a queue lower.
+
+The issue proposed one queue for each processor at the leader, and refusal on the label alone. With credit, about one bundle in ten is refused, so neither was built. A queue would also keep a bundle for 400 ms, where the lane's next slot is 50 ms away.
+Credit and the waiting fences were not measured apart after the first three rows. Shares of a slot, and the writer's care of its own link, are still there: credit replaces neither.
+
+## The question for 240 machines
+
+With nine of every thirty frozen, the cost model gives a p99 of 0.66 s once routes have mended, and 960 real validators gave 0.6 to 1.9 s in every second.
+In healthy rows, up to twelve of them did not vote. One machine shows neither: 16 validators have no tail of slow machines, and no distance.
+So, with every height traced: what does the seal wait for with nine frozen, and among liars? Why do slow validators stop voting? And does credit hold a fleet of that size at its best rate?
+
+## What they showed
+
+One run, with the credit and nothing else of this entry. These machines were quicker than earlier sets: the healthy p99 was 0.52 s.
+
+- **Offered 800,000 a second, it carried 600,000 for ten seconds, and then about 450,000.** Validators received 1.07 bytes for each that they sealed, the seal kept its leader, and quiet processors waited 1.1 s.
+- **Nine frozen in every committee cost about a second once, and then nothing:** the p99 was 0.48 s.
+- **Then the epoch changed.** Its plan had been drawn before the freeze, so six committees had no quorum, and about five had no vote to spare. The p99 was 2.1 s from then on, and 5.2 s at the thaw. Any failure in the last eighth of an epoch does this.
+- **Slow validators are on machines whose host takes a fifth of their time.** They stand still for hundreds of milliseconds and fall seconds behind. No rule of ours can make them vote sooner.
+
+| What the seal waited for | What changed |
+|---|---|
+| A dead committee's fenced batches made it look distant, and **every** fence became 600 ms | A stalled committee's distance counts only if its lane needs it. It proposes early to show that it is back |
+| Those batches were four strikes, so a sound leader was replaced, twice | A leader that has waited is blamed only on a certificate |
+| A second try hung on another committee's twentieth member, for 400 and 730 ms. The second cost the leader its turn, and the log 2.4 s | A second try leaves out the committees that have no vote to spare |
+| Every route from a frozen source was found broken again in the new epoch | A source that others stand in for is taken for absent |
+| A new leader took the certificates that it had not yet been sent for a load, and waited 570 ms | That wait counts from when it began to listen |
+
+**Views that never began** were found by reading. A member reports once, and the new leader dropped a report from a seal that it did not have yet. With thirty alive that never mattered, and with 21 it took only two such members.
+
+**A committee's own commit, off the seal's path, was not built.** Healthy, a header waits 5 ms for its last committee, and with nine frozen 20 ms on average. The long waits were all for committees with exactly twenty alive.
+That design would have every voter check a certificate for each short committee, which with nine frozen is all of them, and it changes receipts.
+
+**One fast clock** slowed every transfer because it was the lower median of two leaders' times, and the other's time was held within 60 ms of that. The bound now comes from the upper median.
