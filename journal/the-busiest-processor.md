@@ -66,6 +66,24 @@ That world has no handshakes, so it does not show the three round trips that a s
 
 **Left open.** Sources that keep sending some bytes of an update are taken for a narrow link, and cost 1 s or more.
 
+## When every source is late
+
+The first version of the rescue made a saturated machine worse. In the cost model, with four validators on one machine, twenty writers and 600,000 a second offered, each new source sent the whole backlog again,
+and whatever a dropped source had already sent was thrown away. A test whose link carries one and a half copies of each update never recovered. It showed four causes, of which three were older than the rescue.
+
+- Nothing noticed that all sources were late. A writer now *rests* on one source, for a time that doubles.
+- Updates from a source that had been dropped for lateness were ignored. The next block is now taken from it.
+- A source gives only its present schedule. A writer that was behind took that for withholding, and dropped all its sources every second.
+- After a timeout the third source was dropped as a failed trial and added again, twenty times a second.
+
+| That model, over 15 s | Before | After |
+|---|---|---|
+| Follows a second | 217 | 12 |
+| Updates a second | 1,078 | 181 |
+
+The load is still not carried there: that needs the writers to send less. With sixty writers that machine is full even at 2,000 a second. On the narrow link of the test, the first waits are 5 to 12 s, and later ones under 2 s.
+The price is that a resting writer notices a frozen source only after 2 s or more, and that a liar which is its one source can hold blocks back until the rest ends.
+
 ## A stall of 1.4 s
 
 Each client then showed its seal to all 960, which is 57,600 handshakes just when the seal is slowest. Only a fleet that has restarted needs that, and from protocol 6 on its validators say so when

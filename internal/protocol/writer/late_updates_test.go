@@ -118,3 +118,55 @@ func TestAWriterThatIsBehindChecksOneSealForManyBlocks(t *testing.T) {
 		}
 	}
 }
+
+// The link carries one and a half copies of each update, in order.
+func TestAWriterWhoseSourcesAreAllLateFollowsOneAndCatchesUp(t *testing.T) {
+	for _, size := range []int{4, 30} {
+		w := newWorld(t, testnet.Shape{Committees: 1, Size: size})
+		u := w.start()
+		u.trickle(2 * time.Second)
+		copies, first, free := 0, w.State.Height(), w.now
+		w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+			if _, is := m.(*wire.Update); !is {
+				return m
+			}
+			if copies++; free.Before(w.now) {
+				free = w.now
+			}
+			free = free.Add(round * 2 / 3)
+			w.mail = append(w.mail, letter{free, from, u, m})
+			return nil
+		}
+		atFirst, later := u.trickle(30*time.Second), u.trickle(time.Minute)
+		each := float64(copies) / float64(w.State.Height()-first)
+		if t.Logf("at first a transfer waited for %v", atFirst); later > 2*time.Second || each > 1.5 {
+			t.Errorf("of %d validators, a transfer waited for %v, and each update was sent %.2f times", size, later, each)
+		}
+		w.tamper = nil
+		if u.trickle(40 * time.Second); len(u.sources.IDs()) < 2 {
+			t.Errorf("on a wide link it still follows only %v", u.sources.IDs())
+		}
+	}
+}
+
+func TestASlowLiarDoesNotStayTheOnlySource(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Size: 30})
+	u := w.start()
+	u.trickle(2 * time.Second)
+	for id := range ledger.ValidatorID(30) {
+		w.delay[id] = 4 * round
+	}
+	w.until("it rests", func() bool { u.submit(pay(u.requests, 1)); return u.events["resting"] > 0 && len(u.sources.IDs()) == 1 })
+	clear(w.delay)
+	liar, drip := u.sources.IDs()[0], w.drip(u)
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if _, is := m.(*wire.Update); is && from == liar {
+			drip(from, m)
+			return nil
+		}
+		return m
+	}
+	if longest := u.trickle(20 * time.Second); longest > 5*time.Second || u.follows(liar) {
+		t.Errorf("a transfer waited for %v, and the liar is followed: %v", longest, u.follows(liar))
+	}
+}

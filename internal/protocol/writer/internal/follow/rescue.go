@@ -12,6 +12,22 @@ import (
 //
 // Lateness counts from when the last block could have come, and not from when it did. So sources gain nothing by holding back
 // each block a little longer than the last.
+//
+// If blocks stay late whoever sends them, the fleet, the link or the Writer has too much to do. Each new stream would then repeat
+// what is still queued from the last. So the Writer rests: it follows one validator, and tries no other. Afterwards it takes a second.
+
+// mostCalls is how many pairs of rescuers are called for one block.
+const mostCalls = 2
+
+// These are in units.
+const (
+	// A rest begins once blocks have been over strainedBy late for strainedFor, although others have been tried.
+	strainedBy, strainedFor = 2, 2
+	// Each rest is twice as long as the last, unless that ended longestRest ago.
+	firstRest, longestRest = 20, 160
+	// Between two rests a second source has this long, or a slow liar could stay the only one.
+	secondChance = 5
+)
 
 // rescue says when the sources are late, and what has been done about it.
 type rescue struct {
@@ -25,7 +41,14 @@ type rescue struct {
 	// height, during a rescue, is that of the block after the late one. For the late one, the old sources have a head start.
 	height  uint64
 	cameAt  time.Time // that block, or zero
+	calls   int
 	againAt time.Time // when the rescuers may give way to two others
+
+	lateSince time.Time // since when every block has been over strainedBy late, or zero
+	tried     bool      // other sources, since a block was last on time
+	rest      time.Duration
+	restUntil time.Time
+	queued    time.Duration // how late blocks were as it began
 }
 
 func (r *rescue) patience(e *env.Env) time.Duration { return e.Unit*3/2 + r.extra }
@@ -37,6 +60,45 @@ func (r *rescue) onBlock(e *env.Env, date int64) {
 		r.lag, r.known = lag, true
 	}
 	r.extra = max(0, r.extra-r.patience(e)/64)
+	switch {
+	case lag-r.lag <= strainedBy*e.Unit:
+		r.lateSince, r.tried = time.Time{}, false
+	case r.lateSince.IsZero():
+		r.lateSince = e.Now
+	case (r.tried || r.wary(e)) && e.Now.Sub(r.restUntil) >= secondChance*e.Unit && e.Now.Sub(r.lateSince) >= strainedFor*e.Unit:
+		if e.Now.Sub(r.restUntil) > longestRest*e.Unit {
+			r.rest = 0
+		}
+		rest := min(max(2*r.rest, firstRest*e.Unit), longestRest*e.Unit)
+		e.Event("resting", "blocks are %v late from every source, so one is followed for %v", (lag - r.lag).Round(time.Millisecond), rest)
+		*r = rescue{lag: lag, known: true, extra: r.extra, rest: rest, restUntil: e.Now.Add(rest), queued: lag - r.lag}
+	}
+}
+
+// wary is true during a rest, and for as long again. A second source is then all that is tried.
+func (r *rescue) wary(e *env.Env) bool { return e.Now.Before(r.restUntil.Add(r.rest)) }
+
+// leastPatience is how long any source may then be silent, since its first word waits behind all that is queued.
+func (r *rescue) leastPatience(e *env.Env) time.Duration {
+	if !r.wary(e) {
+		return 0
+	}
+	return min(10*e.Unit+2*r.queued, 5*e.Unit<<maxStretch)
+}
+
+func (ss *Sources) resting() bool { return ss.head.Current() && !ss.env.Await(ss.rescue.restUntil) }
+
+// stepRest keeps the source that brought the last block, unless there has been a timeout since.
+func (ss *Sources) stepRest() {
+	if len(ss.list) < 2 || ss.failures > 0 {
+		return
+	}
+	best := slices.MaxFunc(ss.list, func(a, b *source) int { return a.provedAt.Compare(b.provedAt) })
+	for _, s := range slices.Clone(ss.list) {
+		if s != best {
+			ss.dismiss(s, "one stream is all that gets through")
+		}
+	}
 }
 
 func (ss *Sources) stepRescue() {
@@ -46,15 +108,23 @@ func (ss *Sources) stepRescue() {
 	}
 	due := latest(time.Unix(0, head.Time).Add(r.lag), r.notBefore).Add(r.patience(e))
 	// More copies would only slow an update that is arriving, or a fleet that needs long to send one.
-	if due = latest(due, r.againAt, ss.stirredAt().Add(e.Unit)); !ss.busy || !r.known || !r.cameAt.IsZero() || ss.stretch > 0 || !e.Await(due) {
+	if due = latest(due, r.againAt, ss.stirredAt().Add(e.Unit)); !ss.busy || !r.known || !r.cameAt.IsZero() || ss.stretch > 0 || r.wary(e) ||
+		!e.Await(due) {
 		return
 	}
+	if r.height == 0 {
+		r.calls = 0
+	} else if r.calls == mostCalls || len(ss.spares.ids) == 0 { // the same validators would only begin again
+		return
+	}
+	r.calls++
 	for _, s := range slices.Clone(ss.list) {
 		if s.rescuer = s.rescuer && r.height != 0; s.rescuer {
-			ss.Drop(s.id, "it has no later block either")
+			ss.dismiss(s, "it has no later block either")
 		}
 	}
 	r.height, r.againAt, ss.trialAt = head.Height+2, e.Now.Add(r.patience(e)*2/3), e.Now
+	r.tried = true
 	for range SourceCount {
 		ss.addRandom()
 	}
@@ -71,15 +141,17 @@ func (ss *Sources) endRescue() {
 	if len(quick) < SourceCount && !e.Await(r.cameAt.Add(e.Unit)) {
 		return
 	}
-	if quick = quick[:min(len(quick), SourceCount)]; len(quick) > 0 && !quick[0].rescuer {
+	if quick = quick[:min(len(quick), SourceCount)]; r.tried {
+		r.extra = min(r.extra+r.patience(e), 4*e.Unit)
+	} else if len(quick) > 0 && !quick[0].rescuer {
 		r.extra = min(r.extra+r.patience(e)/4, 4*e.Unit)
 	}
 	for _, s := range slices.Clone(ss.list) {
 		if !slices.Contains(quick, s) {
-			ss.Drop(s.id, "others were quicker after a late block")
+			ss.dismiss(s, "others were quicker after a late block")
 		}
 	}
-	*r = rescue{lag: e.Now.Sub(time.Unix(0, ss.head.Cursor().Time)), known: true, extra: r.extra}
+	r.height, r.cameAt = 0, time.Time{}
 }
 
 // hear notes that a whole message has come from a source.
