@@ -81,7 +81,7 @@ and whatever a dropped source had already sent was thrown away. A test whose lin
 | Follows a second | 217 | 12 |
 | Updates a second | 1,078 | 181 |
 
-The load is still not carried there: that needs the writers to send less. With sixty writers that machine is full even at 2,000 a second. On the narrow link of the test, the first waits are 5 to 12 s, and later ones under 2 s.
+The load is still not carried there: that needs the writers to send less. With sixty writers that machine is full even at 2,000 a second. On the narrow link of the test, later waits are under 2 s. The first were 11 s with four validators and 50 s with thirty, since each second source between two rests sends the backlog again.
 The price is that a resting writer notices a frozen source only after 2 s or more, and that a liar which is its one source can hold blocks back until the rest ends.
 
 ## A stall of 1.4 s
