@@ -64,3 +64,8 @@ One run, with the credit and nothing else of this entry. These machines were qui
 That design would have every voter check a certificate for each short committee, which with nine frozen is all of them, and it changes receipts.
 
 **One fast clock** slowed every transfer because it was the lower median of two leaders' times, and the other's time was held within 60 ms of that. The bound now comes from the upper median.
+
+## The second question for 240 machines
+
+Do those changes hold when a freeze straddles a draw? What do deaths, a cut region and a wipe now cost, with catching up under one budget, and with cheaper execution and coding?
+And are rounds of 100 ms better by the whole table? The cost model has misjudged each of these before, and only this size has the tail of slow machines.
