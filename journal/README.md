@@ -142,7 +142,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Cheaper signature checks](cheaper-signatures.md): one Miller loop, and the total of keys minus the missing.
 - [Tables for frequent keys](tables-for-frequent-keys.md): Ed25519 in half the time, with the same verdicts; BLS had little left.
 - [Hashing side by side](hashing-side-by-side.md): two small kernels for SHA-256 win back most of what salted leaves cost.
-- [Executing from rows](executing-from-rows.md): a benchmark of what one more payment costs, an eighth off the ledger, and why the rest is hashing.
+- [Executing from rows](executing-from-rows.md): a benchmark of what one more payment costs, an eighth off the ledger, two targets missed, and why the next step is a new format.
 - [Less between a draft and its vote, and after a seal](handing-over.md): credits are hashed as they come, and the prover takes over execution's work.
 - [Three million a second on four validators](millions.md): what capped the rate, and why four million is missed.
 - [Votes first, and what the runtime can still save](votes-first.md): votes overtake batches; the runtime had only 2% more to give.

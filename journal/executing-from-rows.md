@@ -3,7 +3,8 @@
 Date: 2027-01-09. Commit: 93f881b. Status: current.
 
 **Problem.** Every validator executes every payment. A model that profiled 537f0ad found 478 CPU-ns for a transfer and 1,546 for an accepted hold, of which [coding](coding-once.md) was 84 and 312.
-The targets were 320 without a new format, and 700. **Both are missed.** The changes here take about an eighth off the ledger's work, and less off a whole validator's.
+The targets were 320 without a new format, and 700. **Both are missed.** With coding, a transfer now costs about 385 and a hold about 1,300, and most of that gain is coding's.
+The changes here take about an eighth off the ledger's work. That is some 5% of a whole validator's cost for a transfer, and for a hold it is lost in the noise.
 
 ## Measuring
 
@@ -37,6 +38,14 @@ Smaller changes to the table of holds, and encoding a hold in place, were lost i
 
 These are CPU-ns from `tidewater bench cost --periods 1`, without coding, which adds about 10 to a transfer. The commits took turns on a 32-core AMD EPYC that ran nothing else.
 AVX-512 was off unless stated: `hasSum16` was false, and `GODEBUG` turned it off in the runtime.
+
+| Two networks at once, on six cores each | 93f881b | With the changes |
+|---|---|---|
+| Transfer | 416, 385, 388, 405 | 390, 360, 361, 521 |
+| Accepted hold | 1,296, 1,128, 1,306, 1,303 | 1,233, 1,293, 1,046, 1,740 |
+
+In the last run of the new code, the cores waited 4.7 s for their host, and in the others 0.15 s at most. No run was audited, and none had a missing or wrong answer.
+On three cores of a busy machine, single runs of a transfer gave 416 and 426 before, and 497 after, and of a hold 539 and 1,498. So the command needs an idle machine.
 
 | Four networks at once, with a profiler | 93f881b | With the changes |
 |---|---|---|
