@@ -23,6 +23,10 @@ Binding waits for protocol 6, since until then a folder may go back to 537f0ad.
 
 What a start still reads is the volumes beyond the last tome: 719 and 22 of them here, and at worst about 1,150, which take 10 s. Each tome adds 2 ms at that pace, so by calculation a year adds 18 s.
 
+Sixteen real validators bound a tome of 1,024 tiny volumes under load, and an audit then read the whole log. One that was killed was `complete` after 4 s.
+One that was wiped took over two minutes, on a machine and a disk that were both full of other work: it stored five shares a second. The budget charged up to 25 ms for each share's syncs, which at its floor is 200 ms of rest.
+That fits the rate, so only 5 ms of a keeper's slice now count. The run was not repeated.
+
 **What is worse.** Rot in a tome, while the validator is stopped, used to be found before it was `complete`. Now it is found as rot in a running validator is: by the scrub, which at 2 MiB/s takes 15 days over a year's shares.
 The simulator's disks have no tomes. The store's tests run a real keeper on them instead.
 
