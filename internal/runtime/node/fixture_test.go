@@ -115,7 +115,7 @@ func startEdited(t *testing.T, options Options, historyMiB int, archives []ledge
 	f := &fixture{
 		t: t, stopped: make(chan error, 1),
 		puppet: &puppet{effects: make(chan catchup.Effects), received: make(chan delivery, 64)},
-		Network: testnet.New(testnet.Shape{BLS: shape.BLS, Protocol: shape.Protocol, Edit: func(g *ledger.Genesis) {
+		Network: testnet.New(testnet.Shape{BLS: shape.BLS, Protocol: shape.Protocol, Committees: shape.Committees, Edit: func(g *ledger.Genesis) {
 			g.Validators[0].Identity, g.Validators[0].Address = key.Public(), addresses[0]
 			if shape.Edit != nil {
 				shape.Edit(g)

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 )
@@ -21,5 +23,40 @@ func TestNoVoterAndNoClientWaitsForTheBudget(t *testing.T) {
 		if c.got != c.want {
 			t.Errorf("%s is served by the wrong job", name)
 		}
+	}
+}
+
+// Validators want every place for work of the budget. Their answers are held up in those places, as by a budget that is spent.
+func TestWorkOfTheBudgetKeepsNothingMoreUrgentWaiting(t *testing.T) {
+	const held, backfill = 7, 1<<63 | 7 // requests
+	replay := &wire.GetBlocks{Request: held, From: 1, Count: 1}
+	for name, request := range map[string]wire.Message{
+		"profiles": &wire.GetPage{Request: held, Count: 1}, "old blocks": &wire.GetBlocks{Request: backfill, From: 1, Count: 1}, "replays": replay,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var stuck atomic.Int32
+			holdUp := func(_ wire.Peer, m wire.Message) wire.Message {
+				if blocks, ok := m.(*wire.Blocks); !ok || blocks.Request != 0 {
+					stuck.Add(1)
+					<-t.Context().Done()
+				}
+				return m
+			}
+			f := startEdited(t, Options{Answer: holdUp}, 0, nil, testnet.Shape{Committees: 5})
+			f.current.Store(true)
+			f.pay(2*recentBlocks, 1)
+			var voter *peer
+			for _, key := range f.Identities[2 : 2+maxAnswers] {
+				voter = f.connect(key)
+				voter.Send(request, 0)
+			}
+			eventually(t, "they hold their places", func() bool { return stuck.Load() == maxAnswers })
+			ask[*wire.Blocks](f.connect(f.Auditor), &wire.GetBlocks{From: 1, Count: 1})
+			ask[*wire.Blocks](voter, &wire.GetBlocks{From: f.sealer.State.Height(), Count: 1})
+			if request != replay {
+				ask[*wire.Blocks](f.connect(f.Identities[1]), &wire.GetBlocks{From: 1, Count: 1})
+			}
+		})
 	}
 }

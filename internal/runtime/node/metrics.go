@@ -129,7 +129,7 @@ func (r readings) collectQueues(gauge, total sample) {
 		gauge("disk_size_bytes", "The size of the data folder's disk.", float64(size))
 	}
 	gauge("send_queue_bytes", "Messages that wait to be sent.", float64(stats.QueuedBytes))
-	gauge("answers_in_memory", "Answers about the past, other than receipts, that are being read or sent.", float64(len(r.history.answers.taken)))
+	gauge("answers_in_memory", "Answers about the past, other than receipts, that are being read or sent.", float64(len(r.history.clients.all.taken)))
 	gauge("followers", "Open streams of updates.", float64(r.followers.count()))
 	for role, name := range []string{"validator", "processor", "auditor"} {
 		gauge("connections", "Open connections, by the peer's role.", float64(stats.Connections[role]), "role", name)

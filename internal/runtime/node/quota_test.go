@@ -180,7 +180,7 @@ func TestAKeyThatReconnectsLeavesBoundedRequestsBehind(t *testing.T) {
 	accepted := 0
 	for connection := range uint32(4 * maxRequestsOfKey) {
 		peer := wire.Peer{Role: wire.Processor, Connection: connection}
-		s.queues[peer] = nil // as if a goroutine were serving it, and waiting for the quota
+		s.queues[queueID{peer: peer}] = nil // as if a goroutine were serving it, and waiting for the quota
 		if s.add(peer, request{}) {
 			accepted++
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,4 +100,25 @@ func TestNoCoreIsIdleForAProcessThatHasMetItsQuota(t *testing.T) {
 			t.Errorf("%s: %v, not %v", name, c.got, c.want)
 		}
 	}
+}
+
+// Each comes back as soon as it has been served, as a liar would.
+func TestThoseWhoShareAJobTakeTurns(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		job, turns := Measuring(func() float64 { return 0 }).Job(), make([]int, 16)
+		var callers sync.WaitGroup
+		for i := range turns {
+			callers.Go(func() {
+				for ; job.Await(ctx) == nil; turns[i]++ {
+					job.Did(time.Now().Add(-maxSlice), time.Now())
+				}
+			})
+		}
+		if callers.Wait(); slices.Max(turns)-slices.Min(turns) > 2 {
+			t.Errorf("they had %v turns", turns)
+		}
+	})
 }
