@@ -14,7 +14,7 @@ import (
 // Revocations keeps the users whom the log has revoked. The client calls it on its own goroutine.
 type Revocations interface {
 	// Add is called before the Feed gets that block or a later one, and before the client stops learning. It may repeat a user.
-	Add(ledger.User)
+	Add(...ledger.User)
 	Has(ledger.User) bool
 }
 
@@ -89,7 +89,7 @@ func (l *loop) isWithdrawn(b *Backlog) bool {
 }
 
 func (l *loop) noteRevoked(users []ledger.User) {
-	for i := 0; l.options.Revocations != nil && i < len(users); i++ {
-		l.options.Revocations.Add(users[i])
+	if l.options.Revocations != nil && len(users) > 0 {
+		l.options.Revocations.Add(users...)
 	}
 }

@@ -12,8 +12,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// RestartLog stalls the log, and gives every validator a restart order that keeps all its blocks. It does not wait for the next.
-func (f *Fleet) RestartLog() {
+// RestartLog stalls the log, and gives every validator a restart order that keeps all its blocks, and may suspend processors.
+// It does not wait for the next block.
+func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) {
 	for _, v := range f.Validators {
 		v.Stop()
 	}
@@ -29,7 +30,8 @@ func (f *Fleet) RestartLog() {
 	f.must(f.Validators[0].Get("/plan", &plan))
 	trust, err := proof.TrustGenesis(ledger.NewRoster(f.Genesis)).With(keys.BLS, &proof.Anchor{Amendments: plan.Amendments}, time.Now())
 	f.must(err)
-	trust.Roster = f.approved(trust.Roster, founding.Changes{Restart: plan.Last})
+	trust.Roster = f.approved(trust.Roster, founding.Changes{Restart: plan.Last, Suspend: suspend})
+	f.enacted = trust.Roster
 	trust.Since, trust.AsOf = proof.Mark{Height: plan.Last.Height, Position: plan.Last.Position, Header: plan.Last.Header}, time.Now()
 	for _, v := range f.Validators {
 		v.Stop()

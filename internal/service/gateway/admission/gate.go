@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const (
@@ -128,6 +129,9 @@ func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(
 
 // ShareOf returns the share of the token that a gate has admitted a request for.
 func ShareOf(r *http.Request) *Share { return callerOf(r).Share }
+
+// TokenOf returns that token's ID.
+func TokenOf(r *http.Request) ledger.User { return callerOf(r).backlog.User }
 
 // Serve passes on a request that has a token, if that token has room for it.
 func (g *Gate) Serve(w http.ResponseWriter, r *http.Request, next http.HandlerFunc) {

@@ -41,7 +41,7 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := admission.Submitting(ctx); err != nil {
 		return nil, err
 	}
-	s.Tokens.Revoked.Want(id)
+	s.Tokens.Revoked.Want(id, admission.TokenOf(in.Request))
 	position, err := s.log(ctx, id)
 	const onlyHere = "this gateway refuses the token, but %v; revoke it in the token file of every gateway"
 	switch {
@@ -98,8 +98,8 @@ func (s *Service) Run(ctx context.Context) {
 		if s.CheckCurrent() != nil || s.Client.Roster().Protocol < ledger.Protocol6 { // the log may have them all, or lists none yet
 			continue
 		}
-		if ids := s.Tokens.Revoked.Unlogged(); len(ids) > 0 {
-			attempt, cancel := context.WithTimeout(ctx, attemptFor)
+		for by, ids := range s.Tokens.Revoked.Unlogged() {
+			attempt, cancel := context.WithTimeout(client.WithBacklog(ctx, &client.Backlog{User: by}), attemptFor)
 			if _, err := s.log(attempt, ids...); err != nil && ctx.Err() == nil {
 				unlogged.Do(func() { s.Logger.Warn("a revocation is not yet in force in the log", "token_ids", ids, "error", err) })
 			}

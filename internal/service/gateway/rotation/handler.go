@@ -41,7 +41,7 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := s.Client.Refusal(overtime, deadline, ledger.Entry{Key: key}); err != nil { // before a file is made for it
 		return nil, err
 	}
-	if err := admission.Submitting(ctx, ledger.Entry{Key: key}); err != nil {
+	if err := admission.Submitting(ctx, ledger.Entry{Kind: ledger.Rotate, Key: key}); err != nil {
 		return nil, err
 	}
 	r, err := s.KeyFile.join(ctx, key, false)
@@ -55,7 +55,11 @@ func (s *Service) Rotate(ctx context.Context, in *call.Upload) (*call.Answer[api
 		switch {
 		case err == nil:
 			return reply(s.pastRotation(ctx, key, logged)), nil
-		case !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPending):
+		case errors.Is(err, client.ErrPending): // that is said without asking the log, which may have revoked the token
+			if err := s.CatchUp(ctx); err != nil {
+				return nil, err
+			}
+		case !errors.Is(err, client.ErrNotFound):
 			return nil, err
 		}
 		if r, err = s.KeyFile.join(ctx, key, true); err != nil {

@@ -70,7 +70,7 @@ func TestARevokedLineIsLoggedAndALineThatIsCommentedOutIsNot(t *testing.T) {
 	must(t, err)
 	must(t, os.WriteFile(path, append([]byte("# "), text...), 0o600))
 	must(t, set.Reload())
-	if set.Revoked.Add(both[0]); !slices.Equal(set.Revoked.Unlogged(), both[1:]) {
+	if set.Revoked.Add(both[0]); !slices.Equal(set.Revoked.Unlogged()[Owner], both[1:]) {
 		t.Errorf("%v are left to log, of %v", set.Revoked.Unlogged(), both)
 	}
 }

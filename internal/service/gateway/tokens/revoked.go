@@ -1,10 +1,12 @@
 package tokens
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,79 +19,120 @@ import (
 // Its folder has an empty file for each that is logged, so copies of it can be restored over each other. The log has them all, but a
 // gateway gives out its stored events before it has reached the log.
 type Revoked struct {
-	dir    string
-	logged sync.Map // a bool for each ledger.User
-	saving sync.Mutex
-	added  atomic.Pointer[func()]
+	dir      string
+	logged   sync.Map // a set of ledger.User
+	wanted   sync.Map // for each ledger.User, the ledger.Users who have asked for its revocation
+	wanting  sync.Mutex
+	saving   sync.Mutex
+	unsynced bool // the folder has changed since its last sync
+	added    atomic.Pointer[func()]
 }
 
-// OpenRevoked reads a folder, which need not exist yet.
+// Owner stands for whoever can change the gateway's files. It is no token, so it is never revoked.
+var Owner ledger.User
+
+// OpenRevoked reads a folder, which need not exist yet. Only the log can say that it has them, since a restart order may have taken one back.
 func OpenRevoked(dir string) (*Revoked, error) {
-	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	saved, err := savedIn(dir)
+	if err != nil {
 		return nil, err
 	}
 	r := &Revoked{dir: dir}
-	for _, file := range files {
-		if id, err := ledger.ParseUser(file.Name()); err == nil {
-			r.logged.Store(id, true)
-		}
+	for id := range saved {
+		r.Want(id, Owner)
 	}
 	return r, nil
 }
 
 // Has reports whether a token is revoked, in the log or not.
 func (r *Revoked) Has(id ledger.User) bool {
+	return slices.ContainsFunc(r.askers(id), func(by ledger.User) bool { return !r.isLogged(by) }) || r.isLogged(id)
+}
+
+func (r *Revoked) isLogged(id ledger.User) bool {
 	_, found := r.logged.Load(id)
 	return found
 }
 
-// Want revokes a token here, until the log has.
-func (r *Revoked) Want(id ledger.User) { r.logged.LoadOrStore(id, false) }
+func (r *Revoked) askers(id ledger.User) ledger.Users {
+	found, _ := r.wanted.Load(id)
+	askers, _ := found.(ledger.Users)
+	return askers
+}
 
-// Add notes that the log has revoked a token, and saves that.
-func (r *Revoked) Add(id ledger.User) {
-	r.logged.Store(id, true)
+// Want revokes a token here, until the log has. That is undone if the log first revokes the token that asks, which may be stolen
+// and revoked already, without this gateway knowing.
+func (r *Revoked) Want(id, by ledger.User) {
+	if by == id {
+		by = Owner
+	}
+	r.wanting.Lock()
+	defer r.wanting.Unlock()
+	if askers := r.askers(id); !slices.Contains(askers, by) {
+		r.wanted.Store(id, append(slices.Clip(askers), by))
+	}
+}
+
+// Add notes that the log has revoked some tokens, and saves that.
+func (r *Revoked) Add(ids ...ledger.User) {
+	for _, id := range ids {
+		r.logged.Store(id, true)
+	}
 	if added := r.added.Load(); added != nil {
 		(*added)()
 	}
-	_ = r.save(id) // Save tries again, and reports it
+	_ = r.Save() // the next call tries again, and reports it
 }
 
-// OnAdd has Add call a function, once the token is refused.
+// OnAdd has Add call a function, once the tokens are refused.
 func (r *Revoked) OnAdd(added func()) { r.added.Store(&added) }
 
-// Unlogged returns the tokens that the log is yet to revoke.
-func (r *Revoked) Unlogged() []ledger.User { return r.all(false) }
-
-func (r *Revoked) all(logged bool) (ids []ledger.User) {
-	for id, is := range r.logged.Range {
-		if is == logged {
-			ids = append(ids, id.(ledger.User))
+// Unlogged returns the tokens that the log is yet to revoke, by who has asked for that.
+func (r *Revoked) Unlogged() map[ledger.User]ledger.Users {
+	ids := map[ledger.User]ledger.Users{}
+	for key, askers := range r.wanted.Range {
+		for _, by := range askers.(ledger.Users) {
+			if id := key.(ledger.User); !r.isLogged(id) && !r.isLogged(by) {
+				ids[by] = append(ids[by], id)
+			}
 		}
 	}
 	return ids
 }
 
-// Save writes each file that is missing, as after the folder was emptied.
+// Save makes each file that is missing, as after the folder was emptied. They have no contents, so one sync serves for all.
 func (r *Revoked) Save() error {
-	for _, id := range r.all(true) {
-		if err := r.save(id); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Revoked) save(id ledger.User) error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	path := filepath.Join(r.dir, id.String())
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	if err := durable.MkdirAll(r.dir, 0o700); err != nil {
+	saved, err := savedIn(r.dir)
+	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, nil, 0o600)
+	for id := range r.logged.Range {
+		if id := id.(ledger.User); !saved[id] {
+			r.unsynced = true
+			if err := cmp.Or(durable.MkdirAll(r.dir, 0o700), os.WriteFile(filepath.Join(r.dir, id.String()), nil, 0o600)); err != nil {
+				return err
+			}
+		}
+	}
+	if r.unsynced {
+		err = durable.SyncDir(r.dir)
+		r.unsynced = err != nil
+	}
+	return err
+}
+
+func savedIn(dir string) (map[ledger.User]bool, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	ids := make(map[ledger.User]bool, len(files))
+	for _, file := range files {
+		if id, err := ledger.ParseUser(file.Name()); err == nil {
+			ids[id] = true
+		}
+	}
+	return ids, nil
 }

@@ -59,7 +59,7 @@ func (s *Set) Reload() error {
 	s.last.Store(next)
 	for _, ids := range revokedIn(next.text) {
 		for i := 0; s.Revoked != nil && i < len(ids); i++ {
-			s.Revoked.Want(ids[i])
+			s.Revoked.Want(ids[i], Owner)
 		}
 	}
 	return next.err
