@@ -612,6 +612,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [One mender decodes a volume for all who have lost a shard of it](menders.md): 9.5 shards for each lost one become 1.4; a lone repair costs the fleet more.
 - [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.
 - [An adopter's four bugs](an-adopters-four-bugs.md): a package that did not start, an export without amendments, a false alarm, and help.
-- [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,500 seeds or on real processes; a thief can still close accounts for good.
 - [A revoked token could still revoke others](revocations-under-faults.md): a test of revocations, limited tokens and suspensions' events, with five faults mended.
 - [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,800 seeds or on real processes; a thief can still close accounts for good.
