@@ -1,7 +1,7 @@
 // Sends the transfers of many `pay` calls in one request, which costs Node a millisecond however few it has.
 // Each call still ends as it would have alone: it gets its own result, its own refusal, or its own doubt.
-import { InDoubt } from "./errors.js";
-import type { FinalResult } from "./submit.js";
+import { InDoubt, Refusal } from "./errors.js";
+import { pendingResult, type FinalResult } from "./submit.js";
 import { Watchdog } from "./transport.js";
 
 /** One transfer, as JSON. */
@@ -65,23 +65,30 @@ export class Gatherer {
     watchdog.close();
   }
 
-  /** A gateway refuses a request whole, so each half is then sent by itself, until the calls at fault are alone. */
-  private async settle(calls: Call[], signal: AbortSignal): Promise<void> {
+  /**
+   * A gateway refuses a request whole, so each half is then sent by itself, until the calls at fault are alone.
+   * If an earlier attempt may have arrived, neither a refusal nor `forgotten` ends the doubt.
+   */
+  private async settle(calls: Call[], parent: AbortSignal, earlier?: InDoubt): Promise<void> {
+    const doubt = (call: Call, cause: unknown) => call.reject(new InDoubt([pendingResult(call.key)], cause));
+    const answer = (call: Call, result: FinalResult) =>
+      earlier && result.status === "forgotten" ? doubt(call, earlier.cause) : call.resolve(result);
+    const own = new Watchdog(parent); // or Node would warn of so many listeners to one signal
     try {
-      (await this.send(calls, signal)).forEach((result, i) => calls[i]!.resolve(result));
+      (await this.send(calls, own.signal)).forEach((result, i) => answer(calls[i]!, result));
     } catch (error) {
-      if (error instanceof InDoubt) {
-        error.results.forEach((result, i) =>
-          result.status === "pending"
-            ? calls[i]!.reject(new InDoubt([result], error.cause))
-            : calls[i]!.resolve(result as FinalResult),
-        );
-      } else if (calls.length === 1 || signal.aborted) {
-        calls.forEach((call) => call.reject(error));
+      const latest = error instanceof InDoubt ? error : undefined;
+      latest?.results.forEach((result, i) => result.status !== "pending" && answer(calls[i]!, result as FinalResult));
+      const open = calls.filter((_, i) => !latest || latest.results[i]!.status === "pending");
+      const [cause, doubted] = [latest ? latest.cause : error, latest ?? earlier];
+      if (calls.length === 1 || parent.aborted || (cause instanceof Refusal && cause.code === "unauthenticated")) {
+        open.forEach((call) => (doubted ? doubt(call, cause) : call.reject(cause)));
       } else {
-        const half = calls.length >> 1;
-        await Promise.all([this.settle(calls.slice(0, half), signal), this.settle(calls.slice(half), signal)]);
+        const halves = [open.slice(0, open.length >> 1), open.slice(open.length >> 1)];
+        await Promise.all(halves.map((half) => half.length > 0 && this.settle(half, own.signal, doubted)));
       }
+    } finally {
+      own.close();
     }
   }
 }

@@ -123,6 +123,31 @@ test("calls of pay share a request, and each ends as it would have alone", async
   assert.deepEqual(await answered, committed("8", 8));
 });
 
+test("a bad call of pay fails no other after a lost attempt, and none is told that nothing was submitted", async (t) => {
+  const judge: Reply = (response, body) => {
+    const keys = (JSON.parse(body!).transfers as Transfer[]).map(({ key }) => key);
+    if (keys.includes("2")) {
+      return problem(403, "forbidden")(response);
+    }
+    results(...keys.map((key) => (key === "4" ? { key, status: "forgotten" } : committed(key, Number(key)))))(response);
+  };
+  const gateway = (await serve(t, hangUp, judge)).connect();
+  const [first, bad, third, forgotten] = ["1", "2", "3", "4"].map((key) => gateway.pay(transfer(key)));
+  const [paid] = await Promise.all([
+    Promise.all([first, third]),
+    assert.rejects(bad!, { name: "InDoubt", results: [pending("2")] }),
+    assert.rejects(forgotten!, { name: "InDoubt", results: [pending("4")] }),
+  ]);
+  assert.deepEqual(paid, [committed("1", 1), committed("3", 3)]);
+});
+
+test("calls of pay with an unknown token cost one request", async (t) => {
+  const { requests, connect } = await serve(t, problem(401, "unauthenticated"));
+  const gateway = connect();
+  await Promise.all(["1", "2"].map((key) => assert.rejects(gateway.pay(transfer(key)), refusal("unauthenticated"))));
+  assert.equal(requests.length, 1);
+});
+
 test("1,024 balances fit a stock nginx's request line", async (t) => {
   const { requests, connect } = await serve(t, json({}));
   await connect().balances(Array.from({ length: 1024 }, (_, i) => `0:${i}`));
