@@ -27,10 +27,14 @@ func (t *Target) Audit(ctx context.Context, r *result.Result, given *Positions) 
 	if c.last == 0 {
 		return nil
 	}
+	until := &c.last
+	if c.toTheEnd = t.instant; c.toTheEnd { // acceptances come after the last position that was given
+		until = nil
+	}
 	network := audit.Dial(t.Genesis, key.Private(), nil)
 	defer network.Close()
 	if _, err := audit.Run(ctx, audit.Options{
-		Genesis: t.Genesis, Trust: t.Dir.Trust(t.Genesis), Sources: network.Sources(), Until: &c.last, Entry: c.see,
+		Genesis: t.Genesis, Trust: t.Dir.Trust(t.Genesis), Sources: network.Sources(), Until: until, Entry: c.see,
 	}); err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
@@ -44,12 +48,17 @@ type comparison struct {
 	given   *Positions
 	digests map[ledger.ProcessorID]*digests
 	last    uint64
+
+	// The instant payments that were said to be settled, and how many of them the log has left open, or ended in another way.
+	settled      Positions
+	open, unpaid int
+	toTheEnd     bool // the log is read so far that none may be open
 }
 
 type digests struct{ answered, logged result.Digest }
 
 func newComparison(r *result.Result, given *Positions) *comparison {
-	c := &comparison{result: r, given: given, digests: map[ledger.ProcessorID]*digests{}}
+	c := &comparison{result: r, given: given, digests: map[ledger.ProcessorID]*digests{}, settled: newPositions()}
 	for _, p := range r.Processors {
 		c.digests[p.ID], c.last = &digests{answered: p.Digest}, max(c.last, p.Digest.Last)
 	}
@@ -57,12 +66,21 @@ func newComparison(r *result.Result, given *Positions) *comparison {
 }
 
 func (c *comparison) see(l *ledger.Logged) {
+	if l.EndsHold() && c.settled.Has(l.Hold.Position) {
+		if c.open--; l.Kind != ledger.Accept || l.Hold.Settled(&l.Entry) != l.Hold.Amount {
+			c.unpaid++
+		}
+	}
 	d := c.digests[l.From.Processor]
 	if d != nil && l.Kind == ledger.Transfer && l.Position >= d.answered.First && l.Position <= d.answered.Last &&
 		(c.given == nil || c.given.Has(l.Position)) {
 		e := l.Entry
 		if e.Memo != "" { // an instant payment, to which its gateway has added these
 			e.Memo, e.RawMemo, e.HoldUntil = "", false, 0
+			if l.Outcome == ledger.Held {
+				c.settled.add(l.Position)
+				c.open++
+			}
 		}
 		d.logged.Add(&e, l.Position, l.Outcome)
 	}
@@ -70,6 +88,13 @@ func (c *comparison) see(l *ledger.Logged) {
 
 func (c *comparison) conclude() {
 	c.result.Audited = true
+	if c.toTheEnd {
+		c.unpaid += c.open
+	}
+	if c.unpaid > 0 {
+		c.result.Wrong++
+		c.result.Complain("the log has not paid %d instant payments in full", c.unpaid)
+	}
 	for _, p := range c.result.Processors {
 		if d := c.digests[p.ID]; d.logged != d.answered {
 			c.result.Wrong++

@@ -84,7 +84,7 @@ func (t *Target) UseMessages(ctx context.Context, share Share, how Instant) erro
 	if len(manifest.Gateways) < len(t.Genesis.Processors) {
 		return fmt.Errorf("every processor must accept payments, but only %d have a gateway", len(manifest.Gateways))
 	}
-	t.Senders, t.Holds = make([]Sender, len(t.Genesis.Processors)), true
+	t.Senders, t.Holds, t.instant = make([]Sender, len(t.Genesis.Processors)), true, true
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
 		transport := &http.Transport{DialContext: dial.Context, MaxIdleConnsPerHost: 2 * maxMessages, DisableCompression: true}
 		context.AfterFunc(ctx, transport.CloseIdleConnections)
@@ -167,6 +167,9 @@ func (b *bank) pay(payments []instantPayment) {
 			} else if statuses[i].code == "PDNG" {
 				pending = append(pending, p)
 			} else {
+				if s := &statuses[i]; s.reference != p.Reference || s.id != txID(p.Key) {
+					b.findings.note(true, "the status of payment %v names %q and %q", p.Key, s.reference, s.id)
+				}
 				p.answer(p.index, b.resultOf(&statuses[i]))
 			}
 		}

@@ -22,12 +22,17 @@ type papers struct{ currency ledger.Currency }
 
 // status is what a message says of a payment.
 type status struct {
-	uetr         ledger.Key
-	position     uint64
-	code, reason string
+	uetr          ledger.Key
+	position      uint64
+	code, reason  string
+	reference, id string // the EndToEndId and the TxId in a report
 }
 
 const debtor, creditor, goods = "Ada van der Meer", "Quay Street Furniture Ltd", "Chairs &amp; table "
+
+const debtorsAgent, creditorsAgent = "HARBNL2AXXX", "QUAYIE2DXXX"
+
+func txID(uetr ledger.Key) string { return hex.EncodeToString(uetr[8:]) }
 
 // isOfARun reports whether a message is a benchmark's. One of those that has lost its text is not answered, and so lapses.
 func isOfARun(message scanner) bool { return bytes.Contains(message, []byte(goods)) }
@@ -64,10 +69,10 @@ func (p papers) creditTransfer(payments []instantPayment) []byte {
 	for i := range payments {
 		e := &payments[i].Entry
 		amount, from, to := p.amount(e.Amount), e.From.String(), e.To.String()
-		data = appendAll(data, `<CdtTrfTxInf><PmtId><EndToEndId>`, e.Reference, `</EndToEndId><TxId>`, hex.EncodeToString(e.Key[8:]),
+		data = appendAll(data, `<CdtTrfTxInf><PmtId><EndToEndId>`, e.Reference, `</EndToEndId><TxId>`, txID(e.Key),
 			`</TxId><UETR>`, uuid.UUID(e.Key).String(), `</UETR></PmtId><IntrBkSttlmAmt Ccy="`, p.currency.Letters(), `">`, amount,
 			`</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>`+debtor+`</Nm></Dbtr><DbtrAcct><Id><Othr><Id>`, from, `</Id></Othr></Id></DbtrAcct>`+
-				`<DbtrAgt><FinInstnId><BICFI>HARBNL2AXXX</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>QUAYIE2DXXX</BICFI></FinInstnId></CdtrAgt>`+
+				`<DbtrAgt><FinInstnId><BICFI>`+debtorsAgent+`</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>`+creditorsAgent+`</BICFI></FinInstnId></CdtrAgt>`+
 				`<Cdtr><Nm>`+creditor+`</Nm></Cdtr><CdtrAcct><Id><Othr><Id>`, to, `</Id></Othr></Id></CdtrAcct><RmtInf><Ustrd>`,
 			remittance(e.Reference, amount, from, to), `</Ustrd></RmtInf></CdtTrfTxInf>`)
 	}
@@ -119,8 +124,9 @@ func documents(page []byte) iter.Seq[scanner] { return parts(page, "</Document>"
 // statusesIn leaves empty what it cannot read, and no check passes that.
 func statusesIn(report []byte) (all []status) {
 	for s := range parts(report, "</TxInfAndSts>") {
+		reference, id := s.text("<OrgnlEndToEndId>"), s.text("<OrgnlTxId>")
 		uetr, _ := uuid.Parse(s.text("<OrgnlUETR>"))
-		one := status{uetr: ledger.Key(uetr), code: s.text("<TxSts>"), reason: s.text("<Cd>")}
+		one := status{uetr: ledger.Key(uetr), code: s.text("<TxSts>"), reason: s.text("<Cd>"), reference: reference, id: id}
 		one.position, _ = strconv.ParseUint(s.text("<ClrSysRef>"), 10, 64)
 		all = append(all, one)
 	}
@@ -135,11 +141,16 @@ func (p papers) checkDelivery(s scanner, payee ledger.ProcessorID) (status, erro
 	payment := status{uetr: ledger.Key(uetr), position: position}
 	amount, limit := s.text(`<IntrBkSttlmAmt Ccy="`+p.currency.Letters()+`">`), s.text("<RjctTm>")
 	payer, from := s.text("<Nm>"), s.account()
+	agents := [...]string{s.text("<BICFI>"), s.text("<BICFI>")}
 	name, to := s.text("<Nm>"), s.account()
 	text := s.text("<Ustrd>")
 	account, err3 := ledger.ParseAccount(to)
 	if err := errors.Join(err, err2, err3); err != nil {
 		return payment, err
+	}
+	isOwnUETR := strings.HasPrefix(hex.EncodeToString(uetr[:]), reference) // or another payer has had it first
+	if agents != [...]string{debtorsAgent, creditorsAgent} || isOwnUETR && id != txID(payment.uetr) {
+		return payment, fmt.Errorf("it has the TxId %q, and the agents %q", id, agents)
 	}
 	if limit == "" || payer != debtor || name != creditor || account.Processor != payee || id == "" || text != remittance(reference, amount, from, to) {
 		return payment, fmt.Errorf("it is %s from %s at %s to %s at %s, until %q, as %q and %q, for %q", amount, payer, from, name, to, limit, reference, id, text)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -24,12 +25,34 @@ func TestAPayeeNoticesAnyChangeOfAPayment(t *testing.T) {
 	if got, wrong := p.checkDelivery(message, 1); err != nil || wrong != nil || got != (status{uetr: read.Entry.Key, position: 9}) {
 		t.Fatal(got, err, wrong)
 	}
-	for _, part := range []string{"0:33<", "1:44<", ">" + p.amount(5555), debtor, creditor, "<RjctTm", "<TxId", "<UETR>", "<EndToEndId>", "<Ustrd>"} {
+	for _, part := range []string{"0:33<", "1:44<", ">" + p.amount(5555), debtor, creditor, "<RjctTm", "<TxId", ">" + txID(read.Entry.Key), debtorsAgent, creditorsAgent, "<UETR>", "<EndToEndId>", "<Ustrd>"} {
 		if _, err := p.checkDelivery(bytes.Replace(message, []byte(part), []byte(part[:1]+"1"+part[1:]), 1), 1); err == nil {
 			t.Errorf("a change of %s passes", part)
 		}
 	}
 	if _, err := p.checkDelivery(message, 0); err == nil {
 		t.Error("another's payment passes")
+	}
+}
+
+func TestAnAuditFindsASettledPaymentThatWasNotPaid(t *testing.T) {
+	sent := ledger.Entry{Key: ledger.KeyOf(7), To: ledger.Account{Processor: 1}, Amount: 5}
+	hold := ledger.Logged{Entry: sent, Position: 1, Outcome: ledger.Held, Hold: ledger.Hold{Position: 1, Amount: 5}}
+	hold.Memo, hold.HoldUntil = "sealed", 1
+	for name, end := range map[string]ledger.Logged{
+		"paid":     {Entry: ledger.Entry{Kind: ledger.Accept}, Outcome: ledger.Posted, Hold: hold.Hold},
+		"in part":  {Entry: ledger.Entry{Kind: ledger.Accept, Amount: 4}, Outcome: ledger.Posted, Hold: hold.Hold},
+		"refused":  {Entry: ledger.Entry{Kind: ledger.Refuse}, Outcome: ledger.Released, Hold: hold.Hold},
+		"not over": {},
+	} {
+		r := &result.Result{Processors: []*result.Processor{{}}}
+		r.Processors[0].Digest.Add(&sent, 1, ledger.Held)
+		c := newComparison(r, nil)
+		c.toTheEnd, end.Position = true, 2
+		c.see(&hold)
+		c.see(&end)
+		if c.conclude(); (r.Wrong == 0) != (name == "paid") {
+			t.Errorf("%s: %d answers are wrong: %q", name, r.Wrong, r.Problems)
+		}
 	}
 }

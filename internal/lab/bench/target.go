@@ -31,6 +31,8 @@ type Target struct {
 	// Holds, if it is set before that, makes each sender accept the holds that are payable to its processor, and
 	// answer for a hold only once that has been accepted.
 	Holds bool
+
+	instant bool // UseMessages has made the senders
 	// Portable, likewise, makes each sender answer only once it has the transfer's receipt, and verifies a sample of those.
 	Portable bool
 
