@@ -46,8 +46,8 @@ type oldPayment struct {
 }
 
 // withoutOldCopies returns some transactions, but for those that turn out to need nothing logged: copies of what an older release may have paid.
-func (x *exchange) withoutOldCopies(ctx context.Context, indexes []int) ([]int, error) {
-	if x.Genesis.Protocol >= ledger.Protocol5 || x.Client.Progress().Protocol < ledger.Protocol5 {
+func (x *exchange) withoutOldCopies(ctx context.Context, protocol ledger.Protocol, indexes []int) ([]int, error) {
+	if x.Genesis.Protocol >= ledger.Protocol5 || protocol < ledger.Protocol5 {
 		return indexes, nil
 	}
 	doubted := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !x.transactions[i].Derived || x.transactions[i].Entry.Amount == 0 })
@@ -176,10 +176,10 @@ func (s *Service) withChecksum(records []byte) []byte {
 	return append(sum[:], records...)
 }
 
-// saveOldPayments keeps an index that has taken a reading of the log, unless another reading might give a better one.
+// saveOldPayments keeps an index that the next start would need the log for, which may be pruned by then, unless that might give a better one.
 func (s *Service) saveOldPayments() {
 	o := &s.old
-	if o.forgotten == nil || o.gone || o.coarse {
+	if s.Horizon == 0 && o.forgotten == nil || o.gone || o.coarse {
 		return
 	}
 	var records []byte

@@ -1,9 +1,13 @@
 package messages
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -17,5 +21,14 @@ func TestPrunedPaymentsAreNotTakenForAbsent(t *testing.T) {
 		if status := (&oldPayments{low: lastOld, gone: true}).judge(transaction); (status != nil) != mayBeOld || status != nil && status.Final() {
 			t.Errorf("with pruned blocks, one that returns %d gets %v", returns, status)
 		}
+	}
+}
+
+func TestOldPaymentsAreSavedBeforeTheHorizonPassesThem(t *testing.T) {
+	first, next := &Service{View: new(view.View)}, &Service{View: new(view.View)}
+	first.Horizon, first.old.all, first.old.file = time.Hour, []oldPayment{{7, 9}}, filepath.Join(t.TempDir(), "old-payments")
+	first.saveOldPayments()
+	if next.old.file = first.old.file; !next.loadOldPayments() || !slices.Equal(next.old.all, first.old.all) {
+		t.Errorf("the next start has %v", next.old.all)
 	}
 }

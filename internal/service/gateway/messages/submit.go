@@ -109,13 +109,17 @@ const renameAfter = 20 * time.Millisecond
 func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.Entry) ([]client.Result, error)) error {
 	overtime, _, cancel := x.Overtime(ctx)
 	defer cancel()
-	indexes, err := x.withoutOldCopies(overtime, indexes)
+	protocol := x.Client.Progress().Protocol
+	indexes, err := x.withoutOldCopies(overtime, protocol, indexes)
 	if len(indexes) == 0 {
 		return err
 	}
 	n, err := x.naming(overtime)
 	if err != nil {
 		return err
+	}
+	if n.era.Protocol != protocol { // before a switch, old copies may not have been looked for
+		return x.log(overtime, indexes, commit)
 	}
 	if err := x.escrow.Deposit(overtime); err != nil {
 		return err

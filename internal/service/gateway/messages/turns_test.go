@@ -46,9 +46,14 @@ func (log *paymentsFrom) take(t rapid.TB, c *cursor, most, kept int) (positions 
 }
 
 func TestEachMessageComesOnceAndInItsPayersOrder(t *testing.T) {
+	t.Run("singly", func(t *testing.T) { checkDeliveries(t, 0, 1) })
+	t.Run("in pages and shares", func(t *testing.T) { checkDeliveries(t, 3, 1, 7, 1000) })
+}
+
+func checkDeliveries(t *testing.T, mostShares uint64, limits ...int) {
 	rapid.Check(t, func(t *rapid.T) {
 		var log paymentsFrom
-		shares, most := rapid.Uint64Range(0, 3).Draw(t, "shares"), rapid.SampledFrom([]int{1, 7, 1000}).Draw(t, "limit")
+		shares, most := rapid.Uint64Range(0, mostShares).Draw(t, "shares"), rapid.SampledFrom(limits).Draw(t, "limit")
 		cursors, kept := make([]cursor, max(shares, 1)), rapid.IntRange(1, most).Draw(t, "kept")
 		for i := range shares {
 			cursors[i].share = share{i, shares}
