@@ -607,7 +607,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [The log limits a theft, lets the authority clean up, and closes accounts](limits-permits-and-closures.md): daily limits, permits, a closed account as a balance of −1, and a bound on all holds.
 - [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
 - [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.
-- [A panel codes each volume, and the rest work out only their own shard](coding-once.md): 72 vouchers of 80, drawn by lot; what that costs in certainty.
+- [A panel codes each volume, and the rest work out only their own shard](coding-once.md): 320 vouchers of 960, which is certain; a panel of 80 was cheaper, and is kept as a patch.
 - [Old shares are bound into tomes](tomes.md): a thousand in a file, and a start that reads only each one's ends.
 - [One mender decodes a volume for all who have lost a shard of it](menders.md): 9.5 shards for each lost one become 1.4; a lone repair costs the fleet more.
 - [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.

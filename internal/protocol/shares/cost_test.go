@@ -58,7 +58,7 @@ func BenchmarkCoding960(b *testing.B) {
 
 func (f *fleet) vouchedByAll(t *tally, hashes []canon.Hash) wire.Tally {
 	all := wire.Tally{Lot: t.lot, Digest: wire.DigestOf(hashes), Hashes: hashes}
-	for seat, id := range t.coders[:t.narrow.needed] {
+	for seat, id := range t.coders[:t.panel.needed] {
 		all.Vouchers = append(all.Vouchers, wire.Voucher{Seat: uint16(seat), Signature: f.Network.Identities[id].Sign(wire.Vouched(t.lot, all.Digest))})
 	}
 	return all

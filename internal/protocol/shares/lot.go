@@ -8,22 +8,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// A panel is the first seats of a volume's lot. The hashes that so many of them vouch for are true.
+// A panel is the first seats of a volume's lot, and codes that volume. The lot only spreads the work: more vouchers are needed
+// than there are liars, whichever seats they have.
 type panel struct{ seats, needed int }
 
-// panels returns the panel that codes each volume, and a wider one that is nearly always enough while a third of the fleet is silent.
-// Each needs more vouchers than there are liars, or so many that a lot seats that many liars less than once in 2^80 draws.
-func panels(fleet int) (narrow, wide panel) {
-	const slack = 8
-	honest := ledger.Faults(fleet) + 1
-	needed := min(honest, 72)
-	return panel{min(fleet, needed+min(slack, ceil(needed, slack))), needed}, panel{min(fleet, 320), min(honest, 200)}
+// panelOf has an eighth more seats than it needs, so that a few silent validators hold up nobody.
+func panelOf(fleet int) panel {
+	needed := ledger.Faults(fleet) + 1
+	return panel{min(fleet, needed+ceil(needed, 8)), needed}
 }
 
-// Coders lists the seats of a lot's wide panel, given the fleet's places.
+// Coders lists the fleet by its seats in a lot, given its places.
 func Coders(lot canon.Hash, places []ledger.ValidatorID) []ledger.ValidatorID {
-	_, wide := panels(len(places))
-	return draw(lot, places, wide.seats)
+	return draw(lot, places, len(places))
 }
 
 // draw returns some of a fleet, in an order that the lot decides.

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// leastVouched is the size below which a volume is coded in less time than its vouchers are checked.
-	leastVouched = 2 << 20
+	// A volume of less than leastVouched, or than voucherWorth for each voucher, is coded in less time than its vouchers are checked.
+	leastVouched, voucherWorth = 2 << 20, 32 << 10
 	// A volume is vouched for until it is lateBeats old, and its tally is kept for a beat longer.
 	lateBeats = 2
-	// wideBeats is for how long the wide panel codes, once the narrow one has fallen short.
+	// wideBeats is for how long a validator codes every volume, once a panel has fallen short.
 	wideBeats = 5
 	// pullsInBeat is how often vouchers are asked for, while any are lacking. Among 960, one reaches all in about a dozen turns.
 	pullsInBeat = 160
@@ -26,7 +26,7 @@ const (
 	vouchersPerSlice = 48
 )
 
-// vouching spares most validators the coding of a whole volume. A lot, which nobody knows before its last block is sealed, draws
+// vouching spares most validators the coding of a whole volume. A lot draws
 // those who work out the hashes of all its shards and sign them. Each other validator works out only its own shard, and asks
 // neighbours for those vouchers. Nothing depends on their coming: a validator that has waited in vain codes the volume itself.
 type vouching struct {
@@ -51,11 +51,11 @@ type hearsay struct {
 
 // tally is the vouchers for one volume. All are verified, and for the same hashes.
 type tally struct {
-	lot          canon.Hash
-	coders       []ledger.ValidatorID // by seat
-	narrow, wide panel
-	opened       time.Time
-	until        time.Time // it is asked for
+	lot    canon.Hash
+	coders []ledger.ValidatorID // by seat
+	panel  panel
+	opened time.Time
+	until  time.Time // it is asked for
 
 	index int        // of this validator's shard
 	own   canon.Hash // of that, or zero while it is being worked out
@@ -83,29 +83,21 @@ func (t *tally) add(v wire.Voucher) {
 	}
 }
 
-// settled reports whether either panel has vouched for the hashes.
-func (t *tally) settled() bool {
-	narrow := 0
-	for _, v := range t.vouchers {
-		if int(v.Seat) < t.narrow.seats {
-			narrow++
-		}
-	}
-	return narrow >= t.narrow.needed || len(t.vouchers) >= t.wide.needed
-}
+// settled reports whether an honest validator must have vouched for the hashes.
+func (t *tally) settled() bool { return len(t.vouchers) >= t.panel.needed }
 
 // open begins the tally of a packed volume, given a hash of its last block and that block's votes. It returns nil if every
 // validator is to code the volume.
 func (o *vouching) open(now time.Time, v *Volume, end canon.Hash) *tally {
-	if o.view.Books.Roster.Protocol < ledger.Protocol6 || int(v.Size) < cmp.Or(o.LeastVouched, leastVouched) ||
+	panel := panelOf(len(o.places))
+	if o.view.Books.Roster.Protocol < ledger.Protocol6 || int(v.Size) < cmp.Or(o.LeastVouched, max(leastVouched, panel.needed*voucherWorth)) ||
 		time.Duration(o.view.Time-v.Time) > lateBeats*o.period {
 		return nil
 	}
 	t := &tally{
 		lot: canon.Sum("coders", o.fleet[:], end[:], canon.Encode(v)), opened: now, until: now.Add(o.period / 4),
-		index: o.indexOf(v.Number), given: map[ledger.ValidatorID]int{},
+		panel: panel, index: o.indexOf(v.Number), given: map[ledger.ValidatorID]int{},
 	}
-	t.narrow, t.wide = panels(len(o.places))
 	t.coders = Coders(t.lot, o.places)
 	o.tallies = slices.DeleteFunc(o.tallies[max(0, len(o.tallies)+1-maxKeptTallies):], func(old *tally) bool {
 		return old.lot == t.lot || now.Sub(old.opened) > (lateBeats+1)*o.period
@@ -126,7 +118,7 @@ func (o *vouching) forget() {
 // drawn reports whether it is this validator's turn to code a volume.
 func (o *vouching) drawn(now time.Time, t *tally) bool {
 	seat := slices.Index(t.coders, o.Self)
-	return seat >= 0 && (seat < t.narrow.seats || now.Before(o.wideUntil))
+	return seat >= 0 && (seat < t.panel.seats || now.Before(o.wideUntil))
 }
 
 func (o *vouching) widen(now time.Time) { o.wideUntil = now.Add(wideBeats * o.period) }

@@ -14,34 +14,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// chance returns the binary logarithm of the chance that a panel seats so many of some validators, or more.
-func chance(fleet, some, seats, least int) float64 {
-	choose := func(n, k int) float64 {
-		a, _ := math.Lgamma(float64(n + 1))
-		b, _ := math.Lgamma(float64(k + 1))
-		c, _ := math.Lgamma(float64(n - k + 1))
-		return a - b - c
-	}
-	sum := 0.0
-	for k := max(least, seats-(fleet-some)); k <= min(seats, some); k++ {
-		sum += math.Exp(choose(some, k) + choose(fleet-some, seats-k) - choose(fleet, seats))
-	}
-	return math.Log2(sum)
-}
-
-func TestNoPanelIsCapturedAndTheWideOneOutlastsSilence(t *testing.T) {
+func TestLiarsInThePanelsFirstSeatsSettleNothing(t *testing.T) {
 	for n := MinSeats; n <= ledger.MaxValidators; n++ {
-		narrow, wide := panels(n)
-		f := ledger.Faults(n)
-		for _, p := range []panel{narrow, wide} {
-			if captured := chance(n, f, p.seats, p.needed); captured > -80 || p.seats > wide.seats {
-				t.Fatalf("among %d, the liars capture %+v once in 2^%.0f draws", n, p, -captured)
-			} else if n == 960 {
-				t.Logf("among 960, the liars capture %+v once in 2^%.0f draws", p, -captured)
-			}
+		held := &tally{coders: make([]ledger.ValidatorID, n), panel: panelOf(n)}
+		held.begin(nil, canon.Hash{})
+		liars := ledger.Faults(n)
+		for seat := range uint16(liars) {
+			held.add(wire.Voucher{Seat: seat})
 		}
-		if enough := math.Exp2(chance(n, n-f, wide.seats, wide.needed)); enough < 0.9 {
-			t.Fatalf("among %d, with the liars silent, %+v is enough in %.2f of the draws", n, wide, enough)
+		if held.settled() {
+			t.Fatalf("among %d, the vouchers of %d are enough", n, liars)
+		}
+		if held.add(wire.Voucher{Seat: uint16(n - 1)}); !held.settled() || held.panel.seats <= liars+1 {
+			t.Fatalf("among %d, %+v cannot do without one of its members", n, held.panel)
 		}
 	}
 }
@@ -121,16 +106,16 @@ func (f *fleet) checkVolumes(members []*member) (alone, byOthers uint64) {
 func TestOnlyThePanelCodesAVolume(t *testing.T) {
 	f := vouchingFleet(t, 4, 7, ledger.LatestProtocol)
 	f.run(44 * time.Second)
-	narrow, _ := panels(len(f.members))
-	if alone, byOthers := f.checkVolumes(f.members); alone*uint64(len(f.members)) != (alone+byOthers)*uint64(narrow.seats) {
-		t.Errorf("of %d volumes, %d were coded alone, where %d of %d validators should", alone+byOthers, alone, narrow.seats, len(f.members))
+	panel := panelOf(len(f.members))
+	if alone, byOthers := f.checkVolumes(f.members); alone*uint64(len(f.members)) != (alone+byOthers)*uint64(panel.seats) {
+		t.Errorf("of %d volumes, %d were coded alone, where %d of %d validators should", alone+byOthers, alone, panel.seats, len(f.members))
 	}
 	if m := f.members[0]; m.gone.Last == 0 || !f.readsAll(m, m.gone.Last) {
 		t.Errorf("it has dropped or can read too little: %+v", m.Status())
 	}
 }
 
-// The beats are of a minute, as in production. The first volume after a region's death waits in vain, and then the wide panel codes.
+// The beats are of a minute, as in production. The first volume after a region's death waits in vain, and then all code at once.
 func TestVouchersReachAllInTime(t *testing.T) {
 	t.Parallel()
 	f := fleetOf(t, testnet.Shape{Committees: *committees, Size: 30, EpochRounds: 300, Protocol: ledger.LatestProtocol})
@@ -157,16 +142,16 @@ func TestVouchersReachAllInTime(t *testing.T) {
 		t.Logf("%d of %d coded alone, and the last had it after %v. Each asked %d times, and got %d bytes", alone, n, waited, f.sent["GetVouchers"]/n, f.bytes["Vouchers"]/n)
 		return waited, alone
 	}
-	narrow, wide := panels(len(f.members))
-	if waited, alone := nextVolume(); alone != narrow.seats || waited > 12*time.Second {
+	panel := panelOf(len(f.members))
+	if waited, alone := nextVolume(); alone != panel.seats || waited > 12*time.Second {
 		t.Error("that is too many, or too late")
 	}
 	alive = slices.DeleteFunc(alive, func(m *member) bool { m.down = m.place < len(f.members)/4; return m.down })
 	if waited, _ := nextVolume(); waited > 20*time.Second {
 		t.Error("that is too late for the next claims")
 	}
-	if waited, alone := nextVolume(); alone > wide.seats || waited > 12*time.Second {
-		t.Error("that is too many, or too late")
+	if waited, _ := nextVolume(); waited > 12*time.Second {
+		t.Error("they have waited again")
 	}
 }
 
@@ -269,8 +254,8 @@ func TestOneLyingCoderMakesNobodyCode(t *testing.T) {
 	f := vouchingFleet(t, 4, 7, ledger.LatestProtocol)
 	f.tellLies(f.members[:1], misnamed)
 	f.run(44 * time.Second)
-	narrow, _ := panels(len(f.members))
-	if alone, _ := f.checkVolumes(f.members[1:]); int(alone) > narrow.seats*len(f.members[1].volumes) {
+	panel := panelOf(len(f.members))
+	if alone, _ := f.checkVolumes(f.members[1:]); int(alone) > panel.seats*len(f.members[1].volumes) {
 		t.Errorf("%d volumes were coded alone %d times", len(f.members[1].volumes), alone)
 	}
 }
@@ -278,7 +263,7 @@ func TestOneLyingCoderMakesNobodyCode(t *testing.T) {
 func TestRivalHashesAreCheckedOnlyIfTheyHaveMoreVouchers(t *testing.T) {
 	own := canon.Hash{1}
 	held := &tally{coders: make([]ledger.ValidatorID, 16), own: own}
-	held.narrow, held.wide = panels(16)
+	held.panel = panelOf(16)
 	held.begin([]canon.Hash{own, {2}}, canon.Hash{2})
 	held.add(wire.Voucher{Seat: 0})
 	held.add(wire.Voucher{Seat: 1})
