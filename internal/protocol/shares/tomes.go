@@ -47,7 +47,7 @@ func (k *Keeper) bind(now time.Time) bool {
 		return true
 	}
 	v, share := k.readBack(b.next)
-	if v == nil { // the scrub will come to it
+	if v == nil {
 		*b = binding{due: now.Add(k.period)}
 		return true
 	} else if err := k.Bindery.Bind(v, share, k.place); err != nil {
@@ -60,13 +60,19 @@ func (k *Keeper) bind(now time.Time) bool {
 	return true
 }
 
-// readBack returns a volume with its true share, if the scrub has tied it to the chain.
+// readBack returns a volume with its true share, if the scrub has tied it to the chain. If that has gone bad since, it begins a
+// new pass, since the scrub may be weeks away.
 func (k *Keeper) readBack(number uint64) (*Volume, Share) {
-	if v, err := k.disk.Volume(number); err == nil && v.First() >= k.heldFrom {
+	v, err := k.disk.Volume(number)
+	if err == nil && v.First() < k.heldFrom {
+		return nil, Share{}
+	} else if err == nil {
 		if share, held := k.shareOf(v); held {
 			return v, share
 		}
 	}
+	k.note("share_damaged", "of volume %d, so this validator checks its shares again", number)
+	k.doubt()
 	return nil, Share{}
 }
 

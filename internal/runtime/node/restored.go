@@ -24,6 +24,7 @@ type Restored struct {
 }
 
 // MarkRestored records that the data folder may lack votes. A start finds that out by itself, unless the whole machine was set back.
+// It also has every share of the copy read back.
 func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error) {
 	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
 		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w", setup.DataDir, err)
@@ -41,7 +42,7 @@ func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error)
 		return Restored{}, fmt.Errorf("loading %s: %w", setup.DataDir, err)
 	}
 	reached := Restored{state.Height(), state.Books().Position, time.Unix(0, state.Time()).UTC()}
-	return reached, errors.Join(disk.Append(new(wal.Lost)), disk.Flush())
+	return reached, errors.Join(disk.Append(new(wal.Lost)), disk.Flush(), disk.DoubtTomes())
 }
 
 // judgeFolder stops trusting the write-ahead log of a folder that is a copy, or old. Such a log looks intact, so after a

@@ -23,7 +23,7 @@ const (
 	tomeSuffix, checkedInfix = ".tome", ".checked-"
 	draftName                = "tome" + draftSuffix
 	tomeVersion              = 1
-	tableBytes, rowBytes     = 36 << 10, valueHeaderBytes + 1 + 8 + 8 + 8
+	tableBytes, rowBytes     = 36 << 10, valueHeaderBytes + 1 + 8 + 2 + 8 + 8
 	// bindBytes is about how much is written, synced and read back at a time.
 	bindBytes = 1 << 20
 )
@@ -34,12 +34,17 @@ func checkedName(tome uint64, place int) string {
 	return fmt.Sprintf("%010d%s%d", tome*shares.Tome, checkedInfix, place)
 }
 
-// row says where a volume is in its tome.
-type row struct{ number, from, to uint64 }
+// row says where a volume is in its tome, and for which place that was bound.
+type row struct {
+	number   uint64
+	place    uint16
+	from, to uint64
+}
 
 func (r *row) Code(c *canon.Codec) {
 	canon.Version(c, tomeVersion)
 	canon.U64(c, &r.number)
+	canon.U16(c, &r.place)
 	canon.U64(c, &r.from)
 	canon.U64(c, &r.to)
 }
@@ -49,6 +54,7 @@ type tomes struct {
 	mu      sync.RWMutex
 	present map[uint64]bool
 	checked map[uint64][]int // the places that its marks name; a copy of the folder may have several
+	placed  map[uint64]int   // the place that its file names, once that has been seen to be whole
 
 	scrubbed mark
 	draft    *tomeDraft // nil unless one is being bound
@@ -66,7 +72,7 @@ var _ shares.Bindery = (*shelf)(nil)
 
 // list learns of the tomes from the names in their folder, and returns the number that follows the last.
 func (t *tomes) list(names []string) (end uint64) {
-	t.present, t.checked = map[uint64]bool{}, map[uint64][]int{}
+	t.present, t.checked, t.placed = map[uint64]bool{}, map[uint64][]int{}, map[uint64]int{}
 	for _, name := range names {
 		first, suffix, _ := strings.Cut(name, ".")
 		number, _ := strconv.ParseUint(first, 10, 62)
@@ -96,7 +102,24 @@ func (t *tomes) setPresent(tome uint64, present bool) {
 // Checked implements shares.Bindery.
 func (h *shelf) Checked(tome uint64, place int) bool {
 	places := h.tomes.checked[tome]
-	return len(places) == 1 && places[0] == place && h.tomes.has(tome)
+	if len(places) != 1 || places[0] != place || !h.tomes.has(tome) {
+		return false
+	}
+	if _, seen := h.tomes.placed[tome]; !seen && h.learnPlace(tome) != nil {
+		return false
+	}
+	return h.tomes.placed[tome] == place
+}
+
+// learnPlace reads a tome's last row. A mark is a file of its own, so the tome beside it may have been replaced or cut.
+func (h *shelf) learnPlace(tome uint64) error {
+	return h.atRow((tome+1)*shares.Tome-1, func(_ string, file disk.File, last row) error {
+		if _, err := readAt(file, int64(last.to)-1, 1); err != nil {
+			return err
+		}
+		h.tomes.placed[tome] = int(last.place)
+		return nil
+	})
 }
 
 // Scrubbed implements shares.Bindery.
@@ -119,6 +142,7 @@ func (h *shelf) doubt(tome uint64) (err error) {
 		return nil
 	}
 	delete(h.tomes.checked, tome)
+	delete(h.tomes.placed, tome)
 	for _, place := range places {
 		err = errors.Join(err, h.dir.remove(checkedName(tome, place)))
 	}
@@ -129,12 +153,14 @@ func (h *shelf) doubt(tome uint64) (err error) {
 // Nothing depends on a draft, so a failure to write one does not stop the store.
 func (h *shelf) Bind(v *shares.Volume, share shares.Share, place int) (err error) {
 	if err = h.health.Err(); err == nil && v.Number%shares.Tome == 0 {
-		err = h.beginTome(v.Number, uint64(len(share.Data)))
+		err = h.beginTome(v.Number)
 	}
 	if d := h.tomes.draft; err == nil && (d == nil || d.next != v.Number) {
 		err = errors.New("the tome has been doubted meanwhile")
 	} else if err == nil {
-		err = d.add(v, share)
+		if d.add(v, share, place); len(d.pending) >= bindBytes || d.next%shares.Tome == 0 {
+			err = h.extendDraft(d)
+		}
 	}
 	if err != nil {
 		h.dropDraft()
@@ -145,12 +171,9 @@ func (h *shelf) Bind(v *shares.Volume, share shares.Share, place int) (err error
 	return h.change(func() error { return h.finishTome(v.Number/shares.Tome, place) })
 }
 
-// beginTome leaves room for the write-ahead log.
-func (h *shelf) beginTome(first, shareBytes uint64) error {
+// beginTome replaces any draft that an earlier process has left.
+func (h *shelf) beginTome(first uint64) error {
 	h.dropDraft()
-	if free, _, err := h.dir.fs.Space(h.dir.path); err == nil && free < 2*shares.Tome*shareBytes {
-		return errors.New("the disk has too little room")
-	}
 	file, err := h.dir.fs.Create(h.dir.join(draftName))
 	if err == nil {
 		h.tomes.draft = &tomeDraft{file: file, next: first, written: 2 * tableBytes}
@@ -165,12 +188,18 @@ func (h *shelf) dropDraft() {
 	}
 }
 
-func (d *tomeDraft) add(v *shares.Volume, share shares.Share) error {
+func (d *tomeDraft) add(v *shares.Volume, share shares.Share, place int) {
 	from := d.written + int64(len(d.pending))
 	d.pending, d.next = appendValue(appendValue(d.pending, v), &share), v.Number+1
-	d.table = appendValue(d.table, &row{v.Number, uint64(from), uint64(d.written) + uint64(len(d.pending))})
-	if len(d.pending) < bindBytes && d.next%shares.Tome != 0 {
-		return nil
+	d.table = appendValue(d.table, &row{v.Number, uint16(place), uint64(from), uint64(d.written) + uint64(len(d.pending))})
+}
+
+// extendDraft writes what is pending. It leaves room for the write-ahead log: as much as the tome will take, judging by its volumes so far.
+func (h *shelf) extendDraft(d *tomeDraft) error {
+	written := uint64(d.written)
+	expected := (written + uint64(len(d.pending))) * shares.Tome / uint64(len(d.table)/rowBytes)
+	if free, _, err := h.dir.fs.Space(h.dir.path); err == nil && free+written < 2*expected {
+		return errors.New("the disk has too little room")
 	}
 	err := d.writeSurely(d.pending, d.written)
 	if d.written, d.pending = d.written+int64(len(d.pending)), d.pending[:0]; err != nil || d.next%shares.Tome != 0 {
@@ -242,8 +271,15 @@ func (h *shelf) removeLoose(tome uint64) error {
 	return dir.fs.Remove(dir.path)
 }
 
-// loadBound is loadAt for a volume in a tome. It leaves nothing in the page cache.
+// loadBound is loadAt for a volume in a tome.
 func (h *shelf) loadBound(number uint64, at int64, values ...canon.Value) error {
+	return h.atRow(number, func(path string, file disk.File, r row) error {
+		return decodeValues(path, file, int64(r.from)+at, int64(r.to), values...)
+	})
+}
+
+// atRow opens a volume's tome, and finds its row in either table. It leaves nothing in the page cache.
+func (h *shelf) atRow(number uint64, read func(path string, file disk.File, r row) error) error {
 	path := h.dir.join(tomeName(number / shares.Tome))
 	file, err := h.dir.fs.Open(path)
 	if err != nil {
@@ -256,7 +292,7 @@ func (h *shelf) loadBound(number uint64, at int64, values ...canon.Value) error 
 		from := table*tableBytes + int64(number%shares.Tome)*rowBytes
 		failure := decodeValues(path, file, from, from+rowBytes, &r)
 		if failure == nil && r.number == number {
-			return decodeValues(path, file, int64(r.from)+at, int64(r.to), values...)
+			return read(path, file, r)
 		} else if format.Refusal(failure) != nil {
 			return failure
 		} else if err == nil || isLost(err) { // a row that cannot be read may be whole

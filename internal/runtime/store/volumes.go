@@ -187,3 +187,13 @@ func (s *Store) HistoryShelf() Shelf { return &s.shelf }
 
 // ProfileShelf returns the volumes of profiles.
 func (s *Store) ProfileShelf() Shelf { return &s.profileShelf }
+
+// DoubtTomes has the next start read back every share. No keeper may be running.
+func (s *Store) DoubtTomes() (err error) {
+	for _, h := range []*shelf{&s.shelf, &s.profileShelf} {
+		for tome := range h.tomes.checked {
+			err = cmp.Or(err, h.Doubt(tome))
+		}
+	}
+	return err
+}
