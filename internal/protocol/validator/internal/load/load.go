@@ -26,6 +26,8 @@ const (
 	spansRemembered = 4
 	// leastRounds is how many rounds' batches it takes to account for a whole budget.
 	leastRounds = 6
+	// bursts is how many processors are expected to want the unused budget at once.
+	bursts = 4
 )
 
 // Gauge is one validator's measure of the load.
@@ -112,6 +114,7 @@ func (g *Gauge) Advise(to wire.Peer) {
 
 // credit returns how many bytes a processor may have on their way. The busiest gets the part of the budget that it has of the
 // traffic. Any other may at least double, up to that, so all who want more come to get the same. What is spare is shared out equally.
+// While much of the budget is unused, each is offered more of that, since few will take it.
 func (g *Gauge) credit(processor ledger.ProcessorID) int {
 	budget, used := g.budget(), g.backlog()
 	spare := max(budget-used.all, budget/4)
@@ -126,5 +129,5 @@ func (g *Gauge) credit(processor ledger.ProcessorID) int {
 		}
 	}
 	own, scale := used.by[processor.Book()], budget/used.all
-	return int(min(own*max(scale, 2), slices.Max(used.by)*scale) + spare/float64(senders))
+	return int(min(own*max(scale, 2), slices.Max(used.by)*scale) + max(spare/float64(senders), (budget-used.all)/bursts))
 }
