@@ -170,3 +170,39 @@ func TestASlowLiarDoesNotStayTheOnlySource(t *testing.T) {
 		t.Errorf("a transfer waited for %v, and the liar is followed: %v", longest, u.follows(liar))
 	}
 }
+
+// The seal's leader makes some blocks 0.7 s late, again and again. Nine liars are a little quicker than the rest, and drip whenever
+// one is the only source. The honest send old blocks at four times the log's rate, so a liar can stay ahead of them.
+func TestLiarsThatCauseRestsEarnNoLongOnes(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Committees: 1, Size: 30})
+	u := w.start()
+	u.trickle(2 * time.Second)
+	lies := func(id ledger.ValidatorID) bool { return id%3 == 0 && id != 0 }
+	w.interval = map[ledger.ValidatorID]time.Duration{}
+	for id := range ledger.ValidatorID(30) {
+		if !lies(id) {
+			w.interval[id] = round / 4
+		}
+	}
+	began, last, dripped := w.now, map[ledger.ValidatorID]time.Time{}, false
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if _, is := m.(*wire.Update); !is {
+			return m
+		}
+		at, gap := w.now.Add(tick), time.Duration(0)
+		if w.now.Sub(began)%(3*time.Second) < 1200*time.Millisecond {
+			at = at.Add(700 * time.Millisecond)
+		}
+		if !lies(from) {
+			at = at.Add(2 * tick)
+		} else if slices.Equal(u.sources.IDs(), []ledger.ValidatorID{from}) {
+			gap, dripped = 1500*time.Millisecond, true
+		}
+		last[from] = slices.MaxFunc([]time.Time{at, last[from].Add(gap)}, time.Time.Compare)
+		w.mail = append(w.mail, letter{last[from], from, u, m})
+		return nil
+	}
+	if longest := u.trickle(90 * time.Second); longest > 6*time.Second || !dripped {
+		t.Errorf("a transfer waited for %v, in %d rests; a liar was the only source: %v", longest, u.events["resting"], dripped)
+	}
+}

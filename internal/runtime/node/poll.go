@@ -13,6 +13,7 @@ import (
 type polls struct {
 	mu          sync.Mutex
 	byProcessor map[uint16]*poll
+	passed      bucket // the polls that are passed on
 }
 
 type poll struct {
@@ -23,14 +24,15 @@ type poll struct {
 
 // onPoll runs on the sender's reader. The committee's members are connected anyway, so a Poll has nobody dialled.
 func (n *node) onPoll(from wire.Peer, m *wire.Poll) {
+	if !n.admitsPolling(from) {
+		return
+	}
 	h := n.feed.latest()
-	if roster := h.books.Roster; !h.current || roster.Hash != m.Roster || roster.Protocol < ledger.Protocol6 ||
-		n.quotas.of(from).polled.take(time.Now(), listingRate, pollWork(from)) > 0 {
-		time.Sleep(breather)
+	if roster := h.books.Roster; !h.current || roster.Hash != m.Roster || roster.Protocol < ledger.Protocol6 {
 		return
 	}
 	out := []wire.Envelope{{To: from, Message: &wire.Pledge{Nonce: m.Nonce, Validator: n.setup.ID, Signature: n.setup.Secrets.Private().Sign(m.Digest())}}}
-	if from.Role == wire.Processor {
+	if from.Role == wire.Processor && n.polls.passed.take(time.Now(), listingRate, passWork) == 0 {
 		others := h.fellows(n.setup.ID)
 		for _, id := range others {
 			out = append(out, wire.Envelope{To: wire.ToValidator(id), Message: m})
@@ -40,12 +42,21 @@ func (n *node) onPoll(from wire.Peer, m *wire.Poll) {
 	n.mesh.Send(out...)
 }
 
-// pollWork allows a client 16 polls at once and then two a second, and a validator that passes them on 512 and 64.
-func pollWork(from wire.Peer) int {
+// A client may send 16 polls at once and then two a second. A validator passes on 128 and 16 for all of them, and may send another
+// four times as many polls and pledges. So no processor can have an honest validator's votes wait behind a breather.
+const clientPollWork, passWork, validatorPollWork = 32 * listingWork, 4 * listingWork, listingWork
+
+// admitsPolling charges a Poll or a Pledge to its sender.
+func (n *node) admitsPolling(from wire.Peer) bool {
+	work := clientPollWork
 	if from.Role == wire.Validator {
-		return listingWork
+		work = validatorPollWork
 	}
-	return 32 * listingWork
+	if n.quotas.of(from).polled.take(time.Now(), listingRate, work) > 0 {
+		time.Sleep(breather)
+		return false
+	}
+	return true
 }
 
 // fellows returns the other members of a validator's committee.
@@ -60,12 +71,11 @@ func (h *head) fellows(self ledger.ValidatorID) []ledger.ValidatorID {
 
 // onPledge passes back one pledge from each member. Only the client checks it.
 func (n *node) onPledge(from wire.Peer, m *wire.Pledge) {
-	var out []wire.Envelope
-	if from == wire.ToValidator(m.Validator) {
-		out = n.polls.hear(m)
+	if !n.admitsPolling(from) || from != wire.ToValidator(m.Validator) {
+		return
 	}
-	if n.mesh.Send(out...); out == nil {
-		time.Sleep(breather)
+	for _, back := range n.polls.hear(m) {
+		n.mesh.Send(back)
 	}
 }
 

@@ -3,6 +3,8 @@ package node
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -46,4 +48,26 @@ func TestAPollGoesToTheCommitteeAndEachPledgeComesBackOnce(t *testing.T) {
 	if got := ask[*wire.Pledge](client, poll); got.Validator != 0 {
 		t.Errorf("the client is also sent %+v", got)
 	}
+}
+
+// A processor decides how many polls an honest validator passes on, and how many pledges come too late. Votes share their connection.
+func TestOnlyAFloodOfPollsOrPledgesPausesAValidatorsConnection(t *testing.T) {
+	state := testnet.New(testnet.Shape{}).Sealer().State
+	synctest.Test(t, func(t *testing.T) {
+		n, fellow := &node{feed: &feed{head: &head{books: state.Books()}}}, wire.ToValidator(1)
+		pausedBy := func(polls int) time.Duration {
+			began := time.Now()
+			for range polls {
+				n.receive(fellow, &wire.Poll{}, 0)
+				n.receive(fellow, &wire.Pledge{Validator: 1}, 0)
+			}
+			return time.Since(began)
+		}
+		if paused := pausedBy(quotaBurst / passWork); paused > 0 {
+			t.Errorf("what an honest validator may send at once goes unread for %v", paused)
+		}
+		if paused := pausedBy(1000); paused < 1000*breather {
+			t.Errorf("a flood goes unread for only %v", paused)
+		}
+	})
 }

@@ -19,12 +19,16 @@ import (
 // mostCalls is how many pairs of rescuers are called for one block.
 const mostCalls = 2
 
+// A rest lasts at most restFactor times as long as blocks are late, and twice as long as the last. Its source may be a liar, and a
+// lying leader can make blocks a little late whenever it likes. So only a deep queue earns a long rest, and many short rests do not.
+const restFactor = 6
+
 // These are in units.
 const (
 	// A rest begins once blocks have been over strainedBy late for strainedFor, although others have been tried.
 	strainedBy, strainedFor = 2, 2
-	// Each rest is twice as long as the last, unless that ended longestRest ago.
-	firstRest, longestRest = 20, 160
+	// Rests are within these bounds. One that ended longestRest ago is forgotten.
+	shortestRest, longestRest = 20, 160
 	// Between two rests a second source has this long, or a slow liar could stay the only one.
 	secondChance = 5
 )
@@ -48,7 +52,9 @@ type rescue struct {
 	tried     bool      // other sources, since a block was last on time
 	rest      time.Duration
 	restUntil time.Time
-	queued    time.Duration // how late blocks were as it began
+	queued    time.Duration // how much of lag is lateness that rests have yet to make up
+	wariness  time.Duration // see wary
+	again     bool          // the rest began while the Writer was wary from the one before
 }
 
 func (r *rescue) patience(e *env.Env) time.Duration { return e.Unit*3/2 + r.extra }
@@ -57,7 +63,7 @@ func (r *rescue) patience(e *env.Env) time.Duration { return e.Unit*3/2 + r.extr
 func (r *rescue) onBlock(e *env.Env, date int64) {
 	lag := e.Now.Sub(time.Unix(0, date))
 	if r.lag += e.Unit / 256; !r.known || lag < r.lag { // clocks drift
-		r.lag, r.known = lag, true
+		r.lag, r.known, r.queued = lag, true, max(0, r.queued-max(0, r.lag-lag))
 	}
 	r.extra = max(0, r.extra-r.patience(e)/64)
 	switch {
@@ -66,17 +72,26 @@ func (r *rescue) onBlock(e *env.Env, date int64) {
 	case r.lateSince.IsZero():
 		r.lateSince = e.Now
 	case (r.tried || r.wary(e)) && e.Now.Sub(r.restUntil) >= secondChance*e.Unit && e.Now.Sub(r.lateSince) >= strainedFor*e.Unit:
-		if e.Now.Sub(r.restUntil) > longestRest*e.Unit {
-			r.rest = 0
-		}
-		rest := min(max(2*r.rest, firstRest*e.Unit), longestRest*e.Unit)
-		e.Event("resting", "blocks are %v late from every source, so one is followed for %v", (lag - r.lag).Round(time.Millisecond), rest)
-		*r = rescue{lag: lag, known: true, extra: r.extra, rest: rest, restUntil: e.Now.Add(rest), queued: lag - r.lag}
+		r.beginRest(e, lag)
 	}
 }
 
-// wary is true during a rest, and for as long again. A second source is then all that is tried.
-func (r *rescue) wary(e *env.Env) bool { return e.Now.Before(r.restUntil.Add(r.rest)) }
+func (r *rescue) beginRest(e *env.Env, lag time.Duration) {
+	if e.Now.Sub(r.restUntil) > longestRest*e.Unit {
+		r.rest, r.wariness, r.queued = 0, 0, 0
+	}
+	bounded := func(d time.Duration) time.Duration { return min(max(d, shortestRest*e.Unit), longestRest*e.Unit) }
+	queued := r.queued + lag - r.lag
+	rest := bounded(min(2*r.rest, restFactor*queued))
+	e.Event("resting", "blocks are %v late from every source, so one is followed for %v", queued.Round(time.Millisecond), rest.Round(time.Millisecond))
+	*r = rescue{
+		lag: lag, known: true, extra: r.extra, queued: queued,
+		rest: rest, restUntil: e.Now.Add(rest), wariness: bounded(2 * r.wariness), again: r.wary(e),
+	}
+}
+
+// wary is true during a rest, and for a time after it that doubles with each rest. A second source is then all that is tried.
+func (r *rescue) wary(e *env.Env) bool { return e.Now.Before(r.restUntil.Add(r.wariness)) }
 
 // leastPatience is how long any source may then be silent, since its first word waits behind all that is queued.
 func (r *rescue) leastPatience(e *env.Env) time.Duration {
@@ -88,12 +103,16 @@ func (r *rescue) leastPatience(e *env.Env) time.Duration {
 
 func (ss *Sources) resting() bool { return ss.head.Current() && !ss.env.Await(ss.rescue.restUntil) }
 
-// stepRest keeps the source that brought the last block, unless there has been a timeout since.
+// stepRest keeps the source that brought the last block, unless there has been a timeout since. But rests in a row go to
+// different sources, since a liar that has held blocks back can always stay just ahead of the one that makes up for that.
 func (ss *Sources) stepRest() {
 	if len(ss.list) < 2 || ss.failures > 0 {
 		return
 	}
 	best := slices.MaxFunc(ss.list, func(a, b *source) int { return a.provedAt.Compare(b.provedAt) })
+	if newest := ss.list[len(ss.list)-1]; ss.rescue.again && newest.heard {
+		best = newest
+	}
 	for _, s := range slices.Clone(ss.list) {
 		if s != best {
 			ss.dismiss(s, "one stream is all that gets through")
