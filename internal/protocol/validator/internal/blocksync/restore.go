@@ -7,10 +7,15 @@ const (
 	entryBytes, blockWeight = 48, 8 << 10
 	// Each restoration in a row must spare four times as much as the last, up to mostRestorations of them.
 	mostRestorations = 8
+	// It doubles the refusals that force the next, up to so many times.
+	mostDoublings = 3
 )
 
 // AfterRestoring must follow New. It says how many checkpoints have been restored without bringing this validator to the present.
 func (s *Syncer) AfterRestoring(times int) { s.restorations = min(times, mostRestorations) }
+
+// dropped reports whether its peers seem to have dropped the next block. Liars can say so too, and a long replay meets a few in a row.
+func (s *Syncer) dropped() bool { return s.refused >= maxRefusals<<min(s.restorations, mostDoublings) }
 
 // checkpointBytes is about what a restoration fetches.
 func (s *Syncer) checkpointBytes() (size uint64) {

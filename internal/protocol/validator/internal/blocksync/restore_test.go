@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -34,5 +36,27 @@ func TestAStateIsGivenUpOnlyForACheckpointThatIsSmallerThanTheBlocks(t *testing.
 	}
 	if s.AfterRestoring(1); restores(200, 10_000) || !restores(2000, 10_000) {
 		t.Error("it is wrong about the checkpoint after one that it has just restored")
+	}
+}
+
+func TestAFewLiarsCannotCauseOneRestorationAfterAnother(t *testing.T) {
+	n := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
+	sealer := n.Sealer()
+	for sealer.Begin(); sealer.State.Head().Header.Checkpoint.Height == 0; {
+		sealer.Seal()
+	}
+	for restorations, want := range map[int]int{1: 6, 2: 12, 3: 24, 100: 24} {
+		state := chain.New(n.Roster, n.Scheme)
+		s := &Syncer{env: &env.Env{Params: state.Params(), Scheme: n.Scheme}, state: state, asked: []ledger.ValidatorID{1}}
+		refusals := 0
+		for s.AfterRestoring(restorations); s.restore == nil && refusals < 100; refusals++ {
+			s.OnRefusal(1, &wire.Refusal{Reason: wire.Gone})
+			if err := s.OnHead(1, &wire.Status{Head: sealer.State.Head()}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if refusals != want {
+			t.Errorf("after %d restorations, it takes %d refusals to cause the next", restorations, refusals)
+		}
 	}
 }

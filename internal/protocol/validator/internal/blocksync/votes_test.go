@@ -25,8 +25,8 @@ func TestAReplayTakesNoFalseVotesThoughItChecksFew(t *testing.T) {
 	}
 	for at := range sealer.Blocks {
 		for name, c := range map[string]struct{ other, forged, named bool }{
-			"other true votes":                         {other: true},
-			"a false seal":                             {forged: true},
+			"other true votes": {other: true},
+			"a false seal":     {forged: true},
 			"a false seal that forged headers lead to": {forged: true, named: true},
 		} {
 			err := verify(func(queue []fetched) {
