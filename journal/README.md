@@ -617,3 +617,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Pages, shares and old payments under faults](instant-under-faults.md): one verdict each for 134,039 payments; gaps in `bench`, in gathered `pay` calls and in the index of old payments.
 - [Credit and excused fences under faults](pressure-under-faults.md): a burst that credit slowed, and two ways in which a distant member and liars broke the bound.
 - [A client's sources under faults](following-under-faults.md): liars could earn rests of 32 s, and polls could pause honest validators; receipts held.
+- [Catching up under faults](catching-up-under-faults.md): no wrong answer; waiters for the budget take turns and hold up nothing live; liars cannot repeat restorations.
