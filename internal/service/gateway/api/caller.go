@@ -62,7 +62,7 @@ func (c *Caller) Post(ctx context.Context, path string, request, answer any) err
 // Exchange sends XML to a path, or fetches the path if request is nil. It returns the answer as it is, and the
 // path of its next page if it has one.
 func (c *Caller) Exchange(ctx context.Context, path string, request []byte) (answer []byte, next string, err error) {
-	var usual time.Duration
+	usual := usualWait
 	if request != nil {
 		usual = LongestHold
 	}
@@ -148,8 +148,15 @@ func (c *Caller) ReceiveInTurn(ctx context.Context, cursor string, wait time.Dur
 	return c.receive(ctx, "cursor="+url.QueryEscape(cursor), wait)
 }
 
-func (c *Caller) receive(ctx context.Context, from string, wait time.Duration) (d Delivery, err error) {
+func (c *Caller) receive(ctx context.Context, from string, wait time.Duration) (Delivery, error) {
 	path := fmt.Sprintf("/v1/iso20022/messages?%s&wait=%dms", from, wait.Milliseconds())
+	return outlast(ctx, path, wait, func(path string) (Delivery, bool, error) {
+		d, err := c.deliver(ctx, path)
+		return d, false, err
+	})
+}
+
+func (c *Caller) deliver(ctx context.Context, path string) (d Delivery, err error) {
 	err = c.inTurn(ctx, http.MethodGet, func(url string) error {
 		response, err := c.open(ctx, http.MethodGet, url, path, "application/xml", nil)
 		if err != nil {
@@ -254,7 +261,11 @@ func (c *Caller) stream(ctx context.Context, url string, after uint64, alive fun
 }
 
 func (c *Caller) call(ctx context.Context, method, path string, request []byte, answer any) error {
-	_, err := outlast(ctx, path, 0, func(path string) (any, bool, error) {
+	var usual time.Duration
+	if strings.HasPrefix(path, "/v1/") { // a probe does not wait
+		usual = usualWait
+	}
+	_, err := outlast(ctx, path, usual, func(path string) (any, bool, error) {
 		return nil, false, c.inTurn(ctx, method, func(url string) error { return c.fetch(ctx, method, url, path, request, answer) })
 	})
 	return err

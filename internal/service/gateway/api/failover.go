@@ -100,7 +100,7 @@ func (c *Caller) submit(ctx context.Context, path string, request any, answer *R
 	if err != nil {
 		return false, err
 	}
-	last, err := outlast(ctx, path, submissionsWait, func(path string) (latest Results, behind bool, err error) {
+	last, err := outlast(ctx, path, usualWait, func(path string) (latest Results, behind bool, err error) {
 		elsewhere, err = c.submitInTurn(ctx, path, body, &latest, arrived, askAll)
 		arrived = elsewhere || err == nil
 		return latest, latest.Behind, err

@@ -76,7 +76,7 @@ type Problem struct {
 	Code   Code   `json:"code" doc:"A stable name for the kind of problem."`
 	Detail string `json:"detail" doc:"What is wrong, and how to put it right."`
 	Field  string `json:"field,omitempty" doc:"The part of the request at fault, such as transfers[2].amount."`
-	Behind bool   `json:"behind,omitzero" doc:"True with 429 or not_committed if this gateway is not current, so that waiting may not help, and with unavailable if it is cut off or its disk stalls. Send the same again to your standby."`
+	Behind bool   `json:"behind,omitzero" doc:"True with 429 or not_committed if this gateway is not current, so that waiting may not help, and with unavailable if it is cut off, its disk stalls, or it has ended the wait early. Send the same again to your standby."`
 
 	// RetryAfter is that header. A problem that may pass is sent with at least a second.
 	RetryAfter time.Duration `json:"-"`

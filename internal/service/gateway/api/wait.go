@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxWait, submissionsWait = 2 * time.Minute, 10 * time.Second // the second is the default
+	maxWait, usualWait = 2 * time.Minute, 10 * time.Second
 	// LongestHold is when a gateway answers as if a longer wait had run out. Common proxies give up on a request after 50 or 60 s,
 	// and their error would leave the caller in doubt.
 	LongestHold = 45 * time.Second

@@ -161,8 +161,8 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
 		return nil, p
 	}
-	x := s.exchangeOf(ctx, message, in.OnlyLogged)
-	inTime := func() *api.Problem { return s.CheckInTime(x.due.Load()) }
+	x, waiting := s.exchangeOf(ctx, message, in.OnlyLogged), ctx
+	inTime := func() *api.Problem { return cmp.Or(view.EndedEarly(waiting), s.CheckInTime(x.due.Load())) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
 		ctx, cancel = view.While(ctx, inTime)

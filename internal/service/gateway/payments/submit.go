@@ -81,7 +81,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 			out[i] = s.ResultOf(f.Kind, result)
 			out[i].KeyAsGiven = keysAsGiven[i]
 		}
-		behind := slices.ContainsFunc(results, view.IsPending) && s.CheckCurrent() != nil
+		behind := slices.ContainsFunc(results, view.IsPending) && s.IsBehind(ctx)
 		answer.Plain = api.Results{Results: out, Behind: behind}
 		return &call.Answer[*call.Results]{Body: answer}, nil
 	}

@@ -55,7 +55,7 @@ func (s *Service) LookUp(ctx context.Context, in *keyInput) (*call.Answer[api.Lo
 	entry, known := s.Contents(ctx, result)
 	found := api.Lookup{Result: s.ResultOf(entry.Kind, result)}
 	found.KeyAsGiven = call.UnlessCanonical(in.Key, result.Key)
-	found.Behind = view.IsPending(result) && s.CheckCurrent() != nil
+	found.Behind = view.IsPending(result) && s.IsBehind(ctx)
 	if known && entry.Returns != 0 && result.Outcome.Succeeded() {
 		logged := ledger.Logged{Entry: entry, Position: result.Position, Outcome: result.Outcome}
 		overtime, _, cancel := s.Overtime(ctx)

@@ -107,12 +107,28 @@ func (v *View) Unable() *api.Problem {
 	return p
 }
 
-// WhyUnavailable names the cause of a call's problem if the gateway is unable, or if WhileAble may have ended that call.
+// EndedEarly returns the problem for which a call's wait has been ended, if any. Its caller must be told even if the gateway has
+// recovered since, or it would take its wait to have run out.
+func EndedEarly(ctx context.Context) *api.Problem {
+	p, _ := errors.AsType[*api.Problem](context.Cause(ctx))
+	return p
+}
+
+// IsBehind reports whether a call's pending results are to say so.
+func (v *View) IsBehind(ctx context.Context) bool {
+	return EndedEarly(ctx) != nil || v.CheckCurrent() != nil
+}
+
+// WhyUnavailable names the cause of a call's problem if the gateway is unable, or if WhileAble has ended that call.
 func (v *View) WhyUnavailable(ctx context.Context, p *api.Problem) *api.Problem {
-	if errors.Is(ctx.Err(), context.Canceled) {
-		p = cmp.Or(v.CheckCurrent(), p)
-	}
-	return cmp.Or(v.Unable(), p)
+	return cmp.Or(v.Unable(), EndedEarly(ctx), p)
+}
+
+// whyUnmet is the cause with which WhileAble ends a call.
+func (v *View) whyUnmet() *api.Problem {
+	p := cmp.Or(v.CheckCurrent(), api.Problemf(api.Unavailable, "this gateway has been behind the log for a moment; ask another, or ask again"))
+	p.Behind = p.Code == api.Unavailable
+	return p
 }
 
 // RefusesWork returns a problem if the gateway must take no entry. A standby takes none while it gets nothing from the log. The fault
@@ -129,15 +145,15 @@ func (v *View) RefusesWork(need Need) *api.Problem {
 // WhileAble returns a context that ends with a call's wait, or once its need is not met and it has had unableWait.
 func (v *View) WhileAble(ctx context.Context, wait time.Duration, need Need) (context.Context, context.CancelFunc) {
 	began, needed := time.Now(), &v.ability.met[need]
-	whole, cancel := context.WithCancel(ctx) // so that its overtime ends too
+	whole, cancel := context.WithCancelCause(ctx) // so that its overtime ends too
 	ctx, expire := context.WithTimeout(call.Begin(whole), wait)
 	stop := context.AfterFunc(needed.context(), func() {
 		// It may have recovered meanwhile, and the call then keeps its whole wait.
 		for pause := unableWait - time.Since(began); whole.Err() == nil; pause = recheckAbleEvery {
 			if api.Pause(whole, nil, pause); needed.context().Err() != nil {
-				cancel()
+				cancel(v.whyUnmet())
 			}
 		}
 	})
-	return ctx, func() { stop(); expire(); cancel() }
+	return ctx, func() { stop(); expire(); cancel(nil) }
 }
