@@ -44,3 +44,14 @@ func TestARunObeysRetryAfterAndKeepsItsGateway(t *testing.T) {
 		})
 	}
 }
+
+func TestARunThatHasWaitedAsItWasToldAsksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wait = 6 * time.Second
+		proxy := &limiter{world: world{positions: map[string]uint64{}}, retryAfter: "6", began: time.Now()}
+		caller := &api.Caller{URL: "http://first", HTTP: &http.Client{Transport: proxy, Timeout: payfile.Timeout(wait)}}
+		if err := table(t, 1).Pay(t.Context(), caller, wait); err != nil {
+			t.Errorf("after %v and %d calls: %v", time.Since(proxy.began), len(proxy.hosts), err)
+		}
+	})
+}

@@ -98,19 +98,31 @@ type attempt struct {
 	err      error
 }
 
+// part is rows that are still to be sent. They wait when their turn comes, so that a run which has waited always asks again.
+type part struct {
+	span
+	notBefore time.Time
+}
+
 // finish sends some rows until all are final, and passes each to answered then. The run's first request goes alone, so a gateway that
 // refuses the file's kind of request has taken none. After a failure, requests that are under way still get their results.
-func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row), todo ...span) (failure error) {
-	ended, requests := make(chan attempt), 0
+func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row), rows ...span) (failure error) {
+	ended, requests, todo := make(chan attempt), 0, make([]part, len(rows))
+	for i := range rows {
+		todo[i].span = rows[i]
+	}
 	for {
-		todo = slices.DeleteFunc(todo, func(s span) bool { return s.size() == 0 })
+		todo = slices.DeleteFunc(todo, func(p part) bool { return p.size() == 0 })
 		if failure == nil && len(todo) > 0 {
 			start, size := todo[0].start, min(todo[0].size(), r.batch, r.window)
 			if requests == 0 || r.Answered() > 0 && requests < requestsAtOnce && r.underWay+size <= r.window {
 				send, count := r.request(start, start+size)
 				todo[0].start, r.underWay, requests = start+count, r.underWay+count, requests+1
 				a, wait := attempt{span: span{start, start + count}, among: r.underWay}, min(wait, r.patience.wait)
-				go func() { ended <- r.try(ctx, a, send, wait) }()
+				go func(notBefore time.Time) {
+					api.Pause(ctx, nil, time.Until(notBefore))
+					ended <- r.try(ctx, a, send, wait)
+				}(todo[0].notBefore)
 				continue
 			}
 		}
@@ -122,7 +134,7 @@ func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row
 			answered(row)
 		}
 		if a.open {
-			todo = slices.Insert(todo, 0, a.span)
+			todo = slices.Insert(todo, 0, part{a.span, time.Now().Add(api.Delay(a.err, leastPause))})
 		}
 		failure = cmp.Or(failure, r.judge(ctx, a))
 		r.underWay, requests = r.underWay-a.size(), requests-1
@@ -147,9 +159,6 @@ func (r *run) try(ctx context.Context, a attempt, send sender, wait time.Duratio
 		} else if a.open = true; inDoubt {
 			row.Status = api.Pending
 		}
-	}
-	if a.open && api.RetryAfter(a.err) <= r.longestPause {
-		api.Pause(ctx, a.err, leastPause)
 	}
 	return a
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 )
 
@@ -77,7 +78,9 @@ func (w waves) recall(ctx context.Context, rows span) error {
 	}
 	ask, count := w.inquiry(rows.start, rows.end)
 	a := w.try(ctx, attempt{span: span{rows.start, rows.start + count}}, ask, watchEvery) // after an error, all are paced
-	w.answered.Add(int64(len(a.answered)))
+	if w.answered.Add(int64(len(a.answered))); api.RetryAfter(a.err) <= w.longestPause {
+		api.Pause(ctx, a.err, 0)
+	}
 	return nil
 }
 

@@ -61,14 +61,19 @@ func RetryAfter(err error) time.Duration {
 	return 0
 }
 
-// Pause waits before a call that has ended with err, which may be nil, is repeated: for least, or for its Retry-After and up to
-// a quarter more, so that callers spread out. It ends early with ctx.
-func Pause(ctx context.Context, err error, least time.Duration) {
+// Delay returns how long to wait before a call that has ended with err, which may be nil, is repeated: least, or its Retry-After
+// and up to a quarter more, so that callers spread out.
+func Delay(err error, least time.Duration) time.Duration {
 	if asked := RetryAfter(err); asked > 0 {
-		least = max(least, asked+rand.N(min(asked/4, time.Second)))
+		return max(least, asked+rand.N(min(asked/4, time.Second)))
 	}
+	return least
+}
+
+// Pause waits for that Delay. It ends early with ctx.
+func Pause(ctx context.Context, err error, least time.Duration) {
 	select {
-	case <-time.After(least):
+	case <-time.After(Delay(err, least)):
 	case <-ctx.Done():
 	}
 }
