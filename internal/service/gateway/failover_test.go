@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,6 +66,24 @@ func TestFailoverUnderLoad(t *testing.T) {
 	n.Continue(&standby.Process)
 	a.work("after a pause")
 	a.matches(n, standby)
+}
+
+func TestAGatewayThatIsStoppedSendsItsCallersToTheStandby(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	g := &n.Gateways[0]
+	pay(t, callerOf(g), transfer(1, "0:1", "1:1", 1))
+	n.Pause(&n.Validators[0].Process, &n.Validators[1].Process)
+	var answer api.Results
+	ended := make(chan error)
+	go func() {
+		ended <- callerOf(g).Post(t.Context(), "/v1/transfers?wait=2m", api.Transfers{Transfers: []api.Transfer{transfer(2, "0:1", "1:1", 1)}}, &answer)
+	}()
+	e2e.Eventually(t, "the transfer to wait", func() bool { return read[api.Health](t, callerOf(g), "/v1/status").Pending > 0 })
+	n.End(syscall.SIGTERM, &g.Process)
+	if err := <-ended; err != nil || answer.Results[0].Status != api.Pending || !answer.Behind {
+		t.Errorf("it got %+v and %v", answer, err)
+	}
 }
 
 // TestLaggingValidators leaves each validator behind in turn, by pause or by a lost disk, and brings it

@@ -66,7 +66,7 @@ func ProblemOf(err error) *api.Problem {
 			"no verified answer came in time, because this gateway is behind, or the log is stalled or has not reached "+
 				"that position; ask again, or ask another")
 	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
-		return api.Problemf(api.Unavailable, "the gateway is stopping; ask again, or ask another")
+		return Stopping()
 	case errors.Is(err, client.ErrUnavailable):
 		return api.Problemf(api.Unavailable, "%v; ask again later", err)
 	}
@@ -93,6 +93,11 @@ func horizonProblem(err error) *api.Problem {
 // Learning is the refusal of a gateway that has not read enough of the log to answer.
 func Learning() *api.Problem {
 	return api.Problemf(api.Learning, "the gateway is still reading the log, and cannot tell yet; ask again shortly")
+}
+
+// Stopping is the problem of a call that a gateway's end cuts short.
+func Stopping() *api.Problem {
+	return api.Problemf(api.Unavailable, "the gateway is stopping; ask again, or ask another")
 }
 
 // Overloaded is the refusal of a gateway that has too many unanswered entries.

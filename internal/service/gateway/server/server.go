@@ -47,9 +47,9 @@ type Server struct {
 
 // Serve returns only once no handler runs, since they use the stores.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
-	ctx, cancel := context.WithCancel(ctx)
+	serving, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	server := &http.Server{
-		Handler: s.handler(), BaseContext: func(net.Listener) context.Context { return ctx },
+		Handler: s.handler(), BaseContext: func(net.Listener) context.Context { return serving },
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: call.ReadTimeout, WriteTimeout: call.WriteTimeout,
 		IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHead,
 		ErrorLog: slog.NewLogLogger(s.View.Logger.Handler(), slog.LevelWarn),
@@ -66,7 +66,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
 	case <-s.View.Client.Done():
 	case <-ctx.Done():
 	}
-	cancel() // whoever waits is told "pending", and streams end
+	stopping := call.Stopping()
+	stopping.Behind = true
+	cancel(stopping) // whoever waits is told "pending" and to ask its standby, and streams end
 	grace, stop := context.WithTimeout(context.Background(), stopTimeout)
 	defer stop()
 	if server.Shutdown(grace) != nil {

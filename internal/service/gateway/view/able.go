@@ -119,7 +119,7 @@ func (v *View) IsBehind(ctx context.Context) bool {
 	return EndedEarly(ctx) != nil || v.CheckCurrent() != nil
 }
 
-// WhyUnavailable names the cause of a call's problem if the gateway is unable, or if WhileAble has ended that call.
+// WhyUnavailable names the cause of a call's problem if the gateway is unable, or has ended that call.
 func (v *View) WhyUnavailable(ctx context.Context, p *api.Problem) *api.Problem {
 	return cmp.Or(v.Unable(), EndedEarly(ctx), p)
 }
