@@ -618,3 +618,5 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Credit and excused fences under faults](pressure-under-faults.md): a burst that credit slowed, and two ways in which a distant member and liars broke the bound.
 - [A client's sources under faults](following-under-faults.md): liars could earn rests of 32 s, and polls could pause honest validators; receipts held.
 - [Catching up under faults](catching-up-under-faults.md): no wrong answer; waiters for the budget take turns and hold up nothing live; liars cannot repeat restorations.
+- [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,500 seeds or on real processes; a thief can still close accounts for good.
+- [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
