@@ -51,15 +51,17 @@ func (p *Pacemaker) SawDraft(endorsers proof.Committees) { p.trips.drafted = end
 
 // SawClosing takes in a sealed slot, whether its batch had come, and when its draft did, or the zero time. A committee that orders
 // nothing for long holds up the log only briefly in every other window, in case a distant member has come back.
-func (p *Pacemaker) SawClosing(slot *proof.Closing, came bool, draftAt time.Time) {
+func (p *Pacemaker) SawClosing(slot *proof.Filled, came bool, draftAt time.Time) {
 	n, grace, params := &p.trips.needs[slot.Committee], p.usual.Grace, p.env.Params
 	if slot.HasBatch() {
-		n.futile = false
+		if n.futile, n.since = false, 0; slot.Batch.Empty() { // it shows nothing of the trip, since liars may vote for those alone
+			return
+		}
 		// Its quorum has answered once before the draft and once after it. If both were quick, members were absent, and not distant.
 		if took := max(draftAt.Sub(p.Due(slot.Round)), p.env.Now.Sub(draftAt)); !draftAt.IsZero() && took < n.left(p.env.Now) {
 			n.trip, n.at = took, p.env.Now
 		}
-		n.starved, n.since = max(n.starved-1, 0), 0
+		n.starved = max(n.starved-1, 0)
 		return
 	}
 	if came && n.starved < starvedAfter-1 {

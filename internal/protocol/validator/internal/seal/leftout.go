@@ -45,9 +45,11 @@ func (s *Sealer) judgeLeftOut(summary *env.Summary) {
 		// Before protocol 6 nobody shows a certificate, and members of another roster could not check one.
 		unasked := header.Version < ledger.Protocol6 || header.Roster != e.Log.Roster().Hash
 		proven := left.Certificate != nil && !left.CertifiedAt.After(due.Add(s.certifiedBy()))
+		// Only a fence teaches voters to wait longer for a distant member, so only a fence is excused.
+		fenced := slices.ContainsFunc(summary.Block.Slots, func(f proof.Filled) bool { return f.Round == left.Round && f.Committee == left.Committee })
 		switch {
 		case blamed.Has(committee):
-		case unasked || proven || draftAt.Before(due.Add(e.Timing.Fence)):
+		case unasked || proven || !fenced || draftAt.Before(due.Add(e.Timing.Fence)):
 			blamed = blamed.With(committee)
 			s.blame(d)
 			if g := s.parts.Grids.Current; proven && !unasked && slices.Contains(d.group.Members, e.Self) {
