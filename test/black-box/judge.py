@@ -234,7 +234,6 @@ class Judge:
                 self.controls[p][e["position"]] = {"kind": kind, "to": f"{p}:0", "suspended": p in self.suspended}
         elif kind == "open" and outcome == "posted":
             self.opened[e["position"]] = f"{e['processor']}:{self.accounts[e['processor']]}"
-            self.check("G11", e["to"] == self.opened[e["position"]], say)
             self.accounts[e["processor"]] += 1
         if kind in PAYMENTS and outcome in MOVED:
             for p in {owner(e["from"]), owner(e["to"])}:
@@ -718,8 +717,7 @@ class Judge:
                     silence = max(silence, self.moving(since, t))
                 if x is None or not self.check("P7" + " P19" * bool(self.horizons.get(s["gw"])), x["position"] == want and self.streams_truly(s["p"], x), lambda: f"wanted event {want}, and got {x}", s):
                     break
-                if x["kind"] != "amend":  # whose row in an audit has its changes there
-                    self.reference(x, s)
+                self.reference(x, s)
                 n += 1
             self.check("P8", silence <= SILENT, f"a stream stayed open and silent for {silence:.0f} s while its events were being committed", s)
 

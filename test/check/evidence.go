@@ -187,10 +187,6 @@ func (e *evidence) readEntries(entriesPath, historyPath string) error {
 			t.Kind, transfers = "", append(transfers, len(e.history))
 		case "accept", "refuse", "lapse":
 			t.From, t.To, t.Amount, t.HoldUntil = "", "", "", ""
-		case "open":
-			t.To = ""
-		case "amend", "upgrade":
-			t.Reference = ""
 		case "attest":
 			t.Amount = ""
 		}

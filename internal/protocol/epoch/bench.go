@@ -13,6 +13,9 @@ func (s *State) Benched(params ledger.Params, committee int) bool {
 	return s.sentenced(committee) && s.StandIns(params, committee) > 0
 }
 
+// BenchedUntil returns the round in which a committee's last bench ends or has ended, or 0.
+func (s *State) BenchedUntil(committee int) uint64 { return s.records[committee].benchedUntil }
+
 // StandIns returns how many other committees of a committee's lane are working.
 func (s *State) StandIns(params ledger.Params, committee int) int {
 	return s.othersOfLane(params, committee, func(c int) bool { return s.records[c].health == working })

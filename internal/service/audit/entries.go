@@ -2,11 +2,9 @@ package audit
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"strconv"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -14,8 +12,7 @@ import (
 const entriesHeading = "position,time,processor,kind,key,from,to,amount,outcome,hold,hold_until,deadline,linked,returns,reference,memo\n"
 
 // appendEntry appends a row of Files.Entries. A cell that does not apply is empty. An entry that ends a hold shows
-// that hold's accounts, amount and time, and an attestation shows the available balance as its amount. An opening shows its
-// account as to, and an amendment its changes as its reference.
+// that hold's accounts, amount and time, and an attestation shows the available balance as its amount.
 func appendEntry(row []byte, l *ledger.Logged) []byte {
 	row = appendTime(appendNumber(row, l.Position), l.Time)
 	row = append(strconv.AppendUint(row, uint64(l.Processor), 10), ',')
@@ -36,8 +33,6 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 		row = append(appendAccount(row, l.From), ',')
 	case l.Kind.Embargoes():
 		row = appendAccount(append(row, ','), l.To)
-	case l.Kind == ledger.Open && l.Outcome == ledger.Posted:
-		row = appendAccount(append(row, ','), ledger.Account{Processor: l.Processor, Index: l.Opened})
 	default:
 		row = append(row, ",,"...)
 	}
@@ -47,26 +42,10 @@ func appendEntry(row []byte, l *ledger.Logged) []byte {
 		row = append(row, "true"...)
 	}
 	row = appendNumber(append(row, ','), l.Returns)
-	if (l.Kind == ledger.Amend || l.Kind == ledger.Upgrade) && l.Outcome == ledger.Posted {
-		row = escape.AppendCell(row, changesOf(l))
-	} else if l.Reference != "" {
+	if l.Reference != "" {
 		row = escape.AppendCell(row, l.Reference)
 	}
 	return append(hex.AppendEncode(append(row, ','), []byte(l.Memo)), '\n')
-}
-
-// changesOf returns a posted amendment in JSON, without its approvals. It has its sender's reference, which thus cannot pass for it.
-func changesOf(l *ledger.Logged) string {
-	var shown struct {
-		ledger.Amendment
-		Previous  *struct{} `json:"previous,omitempty"` // these two hide the amendment's
-		Approvals *struct{} `json:"approvals,omitempty"`
-		Reference string    `json:"reference,omitempty"`
-	}
-	_ = canon.Decode(l.Body, &shown.Amendment) // or it would not be posted
-	shown.Reference = l.Reference
-	text, _ := json.Marshal(shown) // every field has a form in JSON
-	return string(text)
 }
 
 // appendNumber appends a cell, which is empty for zero, and its comma. So does appendTime.

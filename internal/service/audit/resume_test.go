@@ -149,12 +149,10 @@ func TestAnAuditThatC7b185cSavedGoesOn(t *testing.T) {
 	}
 	exported := func() [3]string { return [3]string{read(t, "history.csv"), read(t, "entries.csv"), read(t, "raw")} }
 	o := restore()
-	had, hadEntries := read(t, "history.csv"), read(t, "entries.csv")
+	had := read(t, "history.csv")
 	o.State = "fresh"
 	run(t, o)
 	want := exported()
-	// The rows that it wrote stay as they are, without an opening's account or an amendment's changes.
-	want[1] = hadEntries + strings.Join(strings.SplitAfter(want[1], "\n")[strings.Count(hadEntries, "\n"):], "")
 	if r := run(t, restore()); r.ResumedAt != 40 || exported() != want {
 		t.Errorf("it resumed at %d, or its exports differ", r.ResumedAt)
 	}

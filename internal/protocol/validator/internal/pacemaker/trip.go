@@ -96,9 +96,10 @@ func (p *Pacemaker) spared(committee int) bool {
 }
 
 // headStart returns how much sooner a committee proposes, so that it can show that it is back without anyone's waiting for it.
-// That is the longest trip, once it has been spared for a window.
+// That is the longest trip, once it has been spared for a window. Time on the bench does not count, since it shows no distance.
 func (p *Pacemaker) headStart(committee int) time.Duration {
-	if since := p.trips.needs[committee].since; since == 0 || p.env.Round() < since+p.env.Params.Window || !p.spared(committee) {
+	since := p.trips.needs[committee].since
+	if since == 0 || p.env.Round() < max(since, p.env.Log.Epoch().BenchedUntil(committee))+p.env.Params.Window || !p.spared(committee) {
 		return 0
 	}
 	return maxTrip * p.usual.Grace
