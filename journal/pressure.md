@@ -60,7 +60,7 @@ One run, with the credit and nothing else of this entry. These machines were qui
 
 **Views that never began** were found by reading. A member reports once, and the new leader dropped a report from a seal that it did not have yet. With thirty alive that never mattered, and with 21 it took only two such members.
 
-**A committee's own commit, off the seal's path, was not built.** Healthy, a header waits 5 ms for its last committee, and with nine frozen 20 ms on average. The long waits were all for committees with exactly twenty alive.
+**A committee's own commit, off the seal's path, was not built.** That was a wrong guess from quick machines, as the second run shows. Healthy, a header waits 5 ms for its last committee, and with nine frozen 20 ms on average. The long waits were all for committees with exactly twenty alive.
 That design would have every voter check a certificate for each short committee, which with nine frozen is all of them, and it changes receipts.
 
 **One fast clock** slowed every transfer because it was the lower median of two leaders' times, and the other's time was held within 60 ms of that. The bound now comes from the upper median.
@@ -69,3 +69,32 @@ That design would have every voter check a certificate for each short committee,
 
 Do those changes hold when a freeze straddles a draw? What do deaths, a cut region and a wipe now cost, with catching up under one budget, and with cheaper execution and coding?
 And are rounds of 100 ms better by the whole table? The cost model has misjudged each of these before, and only this size has the tail of slow machines.
+
+## What the second run showed
+
+One run of commit 6abe69a with the trace, and no audit. No answer was wrong. The hosts took 4% of the median machine's time, and 11% at the ninth decile, against 1% in the first run.
+
+| Row | p99 of the worst 10 s | From 10 s on | Target |
+|---|---|---|---|
+| Healthy, for 35 s | 0.70 s, with four committees' leaders replaced | | 0.55 s |
+| The seal's leader freezes | 0.92 s | 0.68 s | 0.8 s |
+| Nine in every committee freeze; thaw | 4.1 s; 4.9 s | 4.1 s; 2.5 s | 1 s |
+| They die; restart | 3.9 s; 2.2 s | 0.95 s; 2.2 s | 1 s |
+| They lie, while 225 have yet to vote again | 3.5 s | 0.94 s | 1.2 s |
+| A region is cut off; returns | 1.9 s; 2.7 s, and it did not vote for over a minute | | 1 s |
+| 240 are wiped | 4.1 s | 4.1 s | 1.2 s |
+
+Offered 600,000 and 1,200,000 a second, with that region still catching up, the fleet carried 272,000 and 352,000, and quiet processors waited 2.4 and 2.9 s. **Every target was missed,** most by more than 537f0ad missed them on other machines.
+
+- **The header waits for committees with exactly twenty alive.** The fleet's quorum came after about 110 ms, and the last committee's 200 to 400 ms later, since one of its twenty stood still. Second tries followed.
+- **Then the pipeline shrinks,** to about ten rounds. Heights become serial, each with one round of 3 MB. Credit already bounds the bytes under way, so that shrinking may now do only harm.
+
+So the next design is the one that the first run seemed to rule out: no committee holds up a header.
+
+**Two questions got no answer.** We started the older program on the same machines, to tell them from a regression, and lost that run: the machines were gone before we had fetched it, and had stood idle for about half an hour. Rounds of 100 ms were not run.
+
+## Corrections after the first tests
+
+- A committee's time on the bench counted towards its head start, so it came back proposing early, and bundles missed its rounds. It no longer counts.
+- A new leader was sent every overdue bundle at once if the last one was idle, and could be blamed a turn sooner than any other. That now applies only to a bundle that the last one lost its place for.
+- Both remedies of [the test of credit](pressure-under-faults.md) are in. No second tester has seen them, or these two.

@@ -16,7 +16,9 @@ func TestALeaderOfTheSealCannotPassOverALaneThatNeedsDistantMembers(t *testing.T
 		h.runFor(time.Second)
 		liar := h.byID[h.referee.leader()]
 		lane := (liar.core.Status().Committee + 1) % int(h.params().Wave)
-		censored := func(committee uint16) bool { return committee != proof.Fleet && h.params().Lane(int(committee)) == lane }
+		censored := func(committee uint16) bool {
+			return committee != proof.Fleet && h.params().Lane(int(committee)) == lane
+		}
 		for c := range uint16(h.shape.Committees) {
 			if !censored(c) {
 				continue
