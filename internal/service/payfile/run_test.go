@@ -270,12 +270,14 @@ func TestNewHoldsBetweenOldOnesGoAtTheirPayeesPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := world{serial: 300 * time.Millisecond}
 		w.payAll(t, routedPayroll(t, 101), 0, time.Minute)
+		w.mu.Lock()
 		for i := 1; i < 99; i++ { // as if they had been given new identifiers
 			name := fmt.Sprint("Salary ", i)
 			w.positions["former "+name] = w.positions[name]
 			delete(w.positions, name)
 			delete(w.holds, name)
 		}
+		w.mu.Unlock()
 		w.payAll(t, routedPayroll(t, 101), 3, time.Minute)
 	})
 }

@@ -50,7 +50,8 @@ func (s *silence) since(at *time.Time) time.Duration {
 	return time.Since(*at)
 }
 
-// do is that of the HTTP client, but fails if the gateway falls silent before its answer begins.
+// do is that of the HTTP client, but fails if the gateway falls silent before its answer begins. Nothing that it starts
+// outlives it, so the Caller and its transport are their owner's again when a call returns.
 func (c *Caller) do(url string, request *http.Request) (*http.Response, error) {
 	client := cmp.Or(c.HTTP, http.DefaultClient)
 	if len(c.Standbys) == 0 {
@@ -59,15 +60,21 @@ func (c *Caller) do(url string, request *http.Request) (*http.Response, error) {
 	s, began := c.silenceOf(url), time.Now()
 	ctx, end := context.WithCancelCause(request.Context())
 	waiting, answered := context.WithCancel(ctx)
-	defer answered()
-	defer time.AfterFunc(askAliveEvery, func() {
+	watched := make(chan struct{})
+	watch := time.AfterFunc(askAliveEvery, func() {
+		defer close(watched)
 		for waiting.Err() == nil {
 			if c.checkAlive(waiting, url, began); waiting.Err() == nil && s.since(&s.silentAt) < time.Since(began) {
 				end(errSilent)
 			}
 			Pause(waiting, nil, askAliveEvery-s.since(&s.heardAt))
 		}
-	}).Stop()
+	})
+	defer func() {
+		if answered(); !watch.Stop() {
+			<-watched
+		}
+	}()
 	response, err := client.Do(request.WithContext(ctx))
 	if err != nil {
 		end(nil)
