@@ -17,7 +17,7 @@ import (
 
 // resultFlags say what becomes of a benchmark's result.
 type resultFlags struct {
-	Audit  bool          `group:"Results" help:"Compare every answer with a replay of the log."`
+	Audit  bool          `group:"Results" help:"Compare every answer with a replay of the log. A run of instant payments always does."`
 	Out    string        `group:"Results" placeholder:"FILE" help:"Save the result, for bench merge."`
 	Report string        `group:"Results" placeholder:"FILE" help:"Draw the result as HTML."`
 	Title  string        `group:"Results" default:"Tidewater benchmark" help:"The report's title."`

@@ -16,8 +16,8 @@ func TestBenchSendsFetchesAndAcceptsInstantPayments(t *testing.T) {
 	const rows = 300
 	for i, each := range []string{"1", "100"} {
 		var s result.Summary
-		n.Run("bench", "--via=iso20022", "--per-message", each, "--trace", writeTrace(t, rows, i*rows), "--audit", "--json").Must(t).JSON(t, &s)
-		if s.Committed != rows*2/3 || s.Outcomes[ledger.Held] == 0 || s.Outcomes[ledger.UnknownAccount] == 0 {
+		n.Run("bench", "--via=iso20022", "--per-message", each, "--trace", writeTrace(t, rows, i*rows), "--json").Must(t).JSON(t, &s)
+		if !s.Audited || s.Committed != rows*2/3 || s.Outcomes[ledger.Held] == 0 || s.Outcomes[ledger.UnknownAccount] == 0 {
 			t.Errorf("with %s in a message: %+v", each, s)
 		}
 	}

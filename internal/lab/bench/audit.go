@@ -24,12 +24,11 @@ func (t *Target) Audit(ctx context.Context, r *result.Result, given *Positions) 
 		return err
 	}
 	c := newComparison(r, given)
-	if c.last == 0 {
-		return nil
-	}
 	until := &c.last
-	if c.toTheEnd = t.instant; c.toTheEnd { // acceptances come after the last position that was given
+	if c.payees = t.testimony; c.payees != nil { // acceptances come after the last position that was given
 		until = nil
+	} else if c.last == 0 {
+		return nil
 	}
 	network := audit.Dial(t.Genesis, key.Private(), nil)
 	defer network.Close()
@@ -52,7 +51,11 @@ type comparison struct {
 	// The instant payments that were said to be settled, and how many of them the log has left open, or ended in another way.
 	settled      Positions
 	open, unpaid int
-	toTheEnd     bool // the log is read so far that none may be open
+
+	// With payees, the log is read so far that no such payment may be open, and what they were told is compared too.
+	payees       *testimony
+	deliveries   result.Digest
+	paid, lapsed int // of those that the payees were told so
 }
 
 type digests struct{ answered, logged result.Digest }
@@ -67,9 +70,12 @@ func newComparison(r *result.Result, given *Positions) *comparison {
 
 func (c *comparison) see(l *ledger.Logged) {
 	if l.EndsHold() && c.settled.Has(l.Hold.Position) {
-		if c.open--; l.Kind != ledger.Accept || l.Hold.Settled(&l.Entry) != l.Hold.Amount {
+		if c.open--; !paysInFull(l) {
 			c.unpaid++
 		}
+	}
+	if c.payees != nil {
+		c.seeAsPayee(l)
 	}
 	d := c.digests[l.From.Processor]
 	if d != nil && l.Kind == ledger.Transfer && l.Position >= d.answered.First && l.Position <= d.answered.Last &&
@@ -86,10 +92,38 @@ func (c *comparison) see(l *ledger.Logged) {
 	}
 }
 
+func paysInFull(end *ledger.Logged) bool {
+	return end.Kind == ledger.Accept && end.Hold.Settled(&end.Entry) == end.Hold.Amount
+}
+
+func (c *comparison) seeAsPayee(l *ledger.Logged) {
+	switch {
+	case c.payees.delivered.Has(l.Position):
+		c.deliveries.Add(asDelivered(l, c.payees.standIns.Has(l.Position)), l.Position, l.Outcome)
+	case !l.EndsHold():
+	case paysInFull(l) && c.payees.paid.Has(l.Hold.Position):
+		c.paid++
+	case l.Outcome == ledger.Lapsed && c.payees.lapsed.Has(l.Hold.Position):
+		c.lapsed++
+	}
+}
+
+func (c *comparison) concludeAsPayee() {
+	if told := c.payees.deliveries; told != c.deliveries {
+		c.result.Wrong++
+		c.result.Complain("the %d payments that were delivered differ from the log's, at positions %d to %d", told.Count, told.First, told.Last)
+	}
+	if paid, lapsed := c.payees.paid.count()-c.paid, c.payees.lapsed.count()-c.lapsed; paid+lapsed > 0 {
+		c.result.Wrong++
+		c.result.Complain("payees were told of %d settled and %d lapsed payments that the log has not ended so", paid, lapsed)
+	}
+}
+
 func (c *comparison) conclude() {
 	c.result.Audited = true
-	if c.toTheEnd {
+	if c.payees != nil {
 		c.unpaid += c.open
+		c.concludeAsPayee()
 	}
 	if c.unpaid > 0 {
 		c.result.Wrong++

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -33,6 +34,15 @@ func (s *Positions) add(position uint64) {
 		s.pages[position/64/pageWords] = page
 	}
 	page[position/64%pageWords] |= 1 << (position % 64)
+}
+
+func (s *Positions) count() (n int) {
+	for _, page := range s.pages {
+		for _, word := range page {
+			n += bits.OnesCount64(word)
+		}
+	}
+	return n
 }
 
 // checker finds the answers that contradict others.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
@@ -46,33 +48,19 @@ type bank struct {
 	url, token string
 	http       *http.Client
 	papers     papers
-	findings   *findings
+	testimony  *testimony
+	answering  *semaphore.Weighted // a unit for each pacs.002
 
 	mu        sync.Mutex
 	gathered  []instantPayment
 	timer     *time.Timer // sends those
 	unsettled int
-	delivered Positions
 }
 
 type instantPayment struct {
 	ledger.Entry
 	index  int
 	answer func(int, client.Result)
-}
-
-// findings are what the banks have seen amiss, besides what their answers show.
-type findings struct {
-	mu sync.Mutex
-	result.Result
-}
-
-func (f *findings) note(wrong bool, format string, args ...any) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.Complain(format, args...); wrong {
-		f.Wrong++
-	}
 }
 
 // UseMessages is UseGateways for instant payments.
@@ -84,32 +72,39 @@ func (t *Target) UseMessages(ctx context.Context, share Share, how Instant) erro
 	if len(manifest.Gateways) < len(t.Genesis.Processors) {
 		return fmt.Errorf("every processor must accept payments, but only %d have a gateway", len(manifest.Gateways))
 	}
-	t.Senders, t.Holds, t.instant = make([]Sender, len(t.Genesis.Processors)), true, true
+	t.Senders, t.Holds, t.testimony = make([]Sender, len(t.Genesis.Processors)), true, newTestimony()
 	for _, p := range load.Share(len(t.Senders), share.Host, share.Hosts) {
 		transport := &http.Transport{DialContext: dial.Context, MaxIdleConnsPerHost: 2 * maxMessages, DisableCompression: true}
 		context.AfterFunc(ctx, transport.CloseIdleConnections)
 		b := &bank{
-			Instant: how, ctx: ctx, processor: p, url: manifest.Gateways[p].URL, token: manifest.Gateways[p].Token, findings: &t.findings,
-			http: &http.Client{Transport: transport, Timeout: messageTimeout}, papers: papers{t.Genesis.Currency}, delivered: newPositions(),
+			Instant: how, ctx: ctx, processor: p, url: manifest.Gateways[p].URL, token: manifest.Gateways[p].Token, testimony: t.testimony,
+			http: &http.Client{Transport: transport, Timeout: messageTimeout}, papers: papers{t.Genesis.Currency}, answering: semaphore.NewWeighted(maxMessages),
 		}
 		var status api.Health
 		t.Senders[p], t.gateway = b, &api.Caller{URL: b.url, Token: b.token}
 		if err := t.gateway.Get(ctx, "/v1/status", &status); err != nil {
 			return err
 		}
-		answering := make(chan struct{}, maxMessages)
 		for i := range how.Fetchers {
-			go b.fetch(fmt.Sprintf("%d_%dof%d", status.EventPosition, i+1, how.Fetchers), answering)
+			go b.fetch(fmt.Sprintf("%d_%dof%d", status.EventPosition, i+1, how.Fetchers))
 		}
 	}
 	return nil
 }
 
-// AddFindings adds to a run's result what only the banks have seen.
-func (t *Target) AddFindings(r *result.Result) {
-	t.findings.mu.Lock()
-	defer t.findings.mu.Unlock()
-	r.Wrong, r.Problems = r.Wrong+t.findings.Wrong, slices.Concat(t.findings.Problems, r.Problems)
+// HearPayees waits for the statuses of the last acceptances, and adds to a run's result what only the banks have seen.
+func (t *Target) HearPayees(ctx context.Context, drain time.Duration, r *result.Result) {
+	if t.testimony == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(drain, time.Second))
+	defer cancel()
+	for _, sender := range t.Senders {
+		if b, isOurs := sender.(*bank); isOurs && b.answering.Acquire(ctx, maxMessages) != nil {
+			t.testimony.note(true, "processor %d has no final status for some of its acceptances", b.processor)
+		}
+	}
+	t.testimony.close(r)
 }
 
 // Submit implements Sender.
@@ -168,7 +163,7 @@ func (b *bank) pay(payments []instantPayment) {
 				pending = append(pending, p)
 			} else {
 				if s := &statuses[i]; s.reference != p.Reference || s.id != txID(p.Key) {
-					b.findings.note(true, "the status of payment %v names %q and %q", p.Key, s.reference, s.id)
+					b.testimony.note(true, "the status of payment %v names %q and %q", p.Key, s.reference, s.id)
 				}
 				p.answer(p.index, b.resultOf(&statuses[i]))
 			}
@@ -183,21 +178,21 @@ func (b *bank) resultOf(s *status) client.Result {
 	r := client.Result{Key: s.uetr, Status: client.Committed, Position: s.position, Committee: unknownCommittee}
 	outcome, ofTheLedger := map[string]ledger.Outcome{"AM04": ledger.InsufficientFunds, "AC01": ledger.UnknownAccount}[s.reason]
 	switch {
-	case s.code == "ACSC":
+	case s.is("ACSC", ""):
 		r.Outcome = ledger.Held
 	case s.code == "RJCT" && ofTheLedger && s.position != 0:
 		r.Outcome = outcome
 	case s.code == "RJCT" && s.reason == "AM05":
 		r.Status = client.Conflict
 	default:
-		b.findings.note(s.code != "RJCT", "payment %v got the status %s %s", s.uetr, s.code, s.reason)
+		b.testimony.note(s.code != "RJCT", "payment %v got the status %s %s", s.uetr, s.code, s.reason)
 		r.Status = client.Pending
 	}
 	return r
 }
 
 // fetch takes a share of the processor's messages, until the run ends. Each payment must come once, and as it was sent.
-func (b *bank) fetch(cursor string, answering chan struct{}) {
+func (b *bank) fetch(cursor string) {
 	for {
 		page, header, answered := b.call(http.MethodGet, "?limit=1000&cursor="+cursor, nil)
 		if !answered {
@@ -210,30 +205,25 @@ func (b *bank) fetch(cursor string, answering chan struct{}) {
 				continue
 			}
 			p, err := b.papers.checkDelivery(message, b.processor)
-			if err == nil && !b.isFirstDelivery(p.position) {
+			if err == nil && !b.testimony.noteDelivery(&p) {
 				err = fmt.Errorf("position %d has come before", p.position)
 			}
 			if err != nil {
-				b.findings.note(true, "payment %v to processor %d: %v", p.uetr, b.processor, err)
+				b.testimony.note(true, "payment %v to processor %d: %v", p.uetr, b.processor, err)
 			} else {
-				payments = append(payments, p)
+				payments = append(payments, p.status)
 			}
 		}
 		for some := range slices.Chunk(payments, b.PerMessage) {
-			answering <- struct{}{}
+			if b.answering.Acquire(b.ctx, 1) != nil {
+				return
+			}
 			go func() {
 				b.accept(some)
-				<-answering
+				b.answering.Release(1)
 			}()
 		}
 	}
-}
-
-func (b *bank) isFirstDelivery(position uint64) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	defer b.delivered.add(position)
-	return !b.delivered.Has(position)
 }
 
 // accept answers some payments until each has a final status. It must be settled, unless it has lapsed, which its payer counts.
@@ -242,14 +232,19 @@ func (b *bank) accept(payments []status) {
 		if !first {
 			time.Sleep(retryPause)
 		}
-		statuses, _ := b.send(b.papers.acceptance(payments), len(payments))
+		statuses, answered := b.send(b.papers.acceptance(payments), len(payments))
+		if !answered && b.ctx.Err() == nil {
+			b.testimony.note(true, "the acceptance of %v at %d got no status", payments[0].uetr, payments[0].position)
+		}
 		pending := payments[:0]
 		for i, s := range statuses {
 			switch p := payments[i]; {
 			case s.code == "PDNG":
 				pending = append(pending, p)
-			case s.uetr != p.uetr || s.position != p.position || s.code != "ACSC" && s.reason != "AB05":
-				b.findings.note(true, "the acceptance of %v at %d got %s %s, for %v at %d", p.uetr, p.position, s.code, s.reason, s.uetr, s.position)
+			case s.uetr != p.uetr || s.position != p.position || !s.is("ACSC", "") && !s.is("RJCT", "AB05"):
+				b.testimony.note(true, "the acceptance of %v at %d got %s %s, for %v at %d", p.uetr, p.position, s.code, s.reason, s.uetr, s.position)
+			default:
+				b.testimony.noteEnd(p.position, s.code == "ACSC")
 			}
 		}
 		payments = pending
@@ -260,7 +255,7 @@ func (b *bank) accept(payments []status) {
 func (b *bank) send(message []byte, count int) (statuses []status, answered bool) {
 	report, _, answered := b.call(http.MethodPost, "", message)
 	if statuses = statusesIn(report); answered && len(statuses) != count {
-		b.findings.note(true, "a message of %d transactions got %d statuses", count, len(statuses))
+		b.testimony.note(true, "a message of %d transactions got %d statuses", count, len(statuses))
 		return nil, false
 	}
 	return statuses, answered
@@ -275,7 +270,7 @@ func (b *bank) call(method, query string, message []byte) (body []byte, _ http.H
 		case code == http.StatusOK || code == http.StatusNoContent:
 			return body, header, true
 		case code < 500 && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout:
-			b.findings.note(false, "%s refused a %s: %.300s", b.url, method, body)
+			b.testimony.note(false, "%s refused a %s: %.300s", b.url, method, body)
 			return nil, nil, false
 		default:
 			seconds, _ := strconv.Atoi(header.Get("Retry-After"))

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -28,11 +29,23 @@ type status struct {
 	reference, id string // the EndToEndId and the TxId in a report
 }
 
+func (s *status) is(code, reason string) bool { return s.code == code && s.reason == reason }
+
+// delivery is a payment as its payee gets it.
+type delivery struct {
+	status
+	hold    ledger.Entry // as by asDelivered
+	standIn bool         // another payer has had its UETR first
+}
+
 const debtor, creditor, goods = "Ada van der Meer", "Quay Street Furniture Ltd", "Chairs &amp; table "
 
 const debtorsAgent, creditorsAgent = "HARBNL2AXXX", "QUAYIE2DXXX"
 
-func txID(uetr ledger.Key) string { return hex.EncodeToString(uetr[8:]) }
+// txIDStart is where the part of a UETR begins that is repeated as its TxId.
+const txIDStart = 8
+
+func txID(uetr ledger.Key) string { return hex.EncodeToString(uetr[txIDStart:]) }
 
 // isOfARun reports whether a message is a benchmark's. One of those that has lost its text is not answered, and so lapses.
 func isOfARun(message scanner) bool { return bytes.Contains(message, []byte(goods)) }
@@ -134,26 +147,34 @@ func statusesIn(report []byte) (all []status) {
 }
 
 // checkDelivery returns the payment in a pacs.008, and an error unless that is a hold to a processor, as creditTransfer has written it.
-func (p papers) checkDelivery(s scanner, payee ledger.ProcessorID) (status, error) {
+func (p papers) checkDelivery(s scanner, payee ledger.ProcessorID) (d delivery, _ error) {
 	reference, id := s.text("<EndToEndId>"), s.text("<TxId>")
-	uetr, err := uuid.Parse(s.text("<UETR>"))
-	position, err2 := strconv.ParseUint(s.text("<ClrSysRef>"), 10, 64)
-	payment := status{uetr: ledger.Key(uetr), position: position}
-	amount, limit := s.text(`<IntrBkSttlmAmt Ccy="`+p.currency.Letters()+`">`), s.text("<RjctTm>")
+	uetr, uetrErr := uuid.Parse(s.text("<UETR>"))
+	position, positionErr := strconv.ParseUint(s.text("<ClrSysRef>"), 10, 64)
+	amount := s.text(`<IntrBkSttlmAmt Ccy="` + p.currency.Letters() + `">`)
+	limit, limitErr := time.Parse(time.RFC3339Nano, s.text("<IntrBkSttlmDt>")+"T"+s.text("<RjctTm>"))
 	payer, from := s.text("<Nm>"), s.account()
 	agents := [...]string{s.text("<BICFI>"), s.text("<BICFI>")}
 	name, to := s.text("<Nm>"), s.account()
 	text := s.text("<Ustrd>")
-	account, err3 := ledger.ParseAccount(to)
-	if err := errors.Join(err, err2, err3); err != nil {
-		return payment, err
+
+	e := &d.hold
+	d.uetr, d.position, e.Key, e.Reference, e.HoldUntil = ledger.Key(uetr), position, ledger.Key(uetr), reference, limit.UnixNano()
+	var amountErr error
+	e.Amount, amountErr = strconv.ParseInt(strings.Replace(amount, ".", "", 1), 10, 64)
+	if err := errors.Join(uetrErr, positionErr, limitErr, amountErr, e.From.UnmarshalText([]byte(from)), e.To.UnmarshalText([]byte(to))); err != nil {
+		return d, err
 	}
-	isOwnUETR := strings.HasPrefix(hex.EncodeToString(uetr[:]), reference) // or another payer has had it first
-	if agents != [...]string{debtorsAgent, creditorsAgent} || isOwnUETR && id != txID(payment.uetr) {
-		return payment, fmt.Errorf("it has the TxId %q, and the agents %q", id, agents)
+	if d.standIn = binary.BigEndian.Uint64(uetr[txIDStart:])&^(1<<63) == position; d.standIn {
+		own, _ := hex.DecodeString(id) // a fault shows below
+		e.Key = ledger.Key{}
+		copy(e.Key[txIDStart:], own)
 	}
-	if limit == "" || payer != debtor || name != creditor || account.Processor != payee || id == "" || text != remittance(reference, amount, from, to) {
-		return payment, fmt.Errorf("it is %s from %s at %s to %s at %s, until %q, as %q and %q, for %q", amount, payer, from, name, to, limit, reference, id, text)
+	if agents != [...]string{debtorsAgent, creditorsAgent} || id != txID(e.Key) {
+		return d, fmt.Errorf("it has the TxId %q, and the agents %q", id, agents)
 	}
-	return payment, nil
+	if payer != debtor || name != creditor || e.To.Processor != payee || amount != p.amount(e.Amount) || text != remittance(reference, amount, from, to) {
+		return d, fmt.Errorf("it is %s from %s at %s to %s at %s, as %q and %q, for %q", amount, payer, from, name, to, reference, id, text)
+	}
+	return d, nil
 }

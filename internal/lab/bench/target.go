@@ -31,16 +31,14 @@ type Target struct {
 	// Holds, if it is set before that, makes each sender accept the holds that are payable to its processor, and
 	// answer for a hold only once that has been accepted.
 	Holds bool
-
-	instant bool // UseMessages has made the senders
 	// Portable, likewise, makes each sender answer only once it has the transfer's receipt, and verifies a sample of those.
 	Portable bool
 
-	outsider *outsider // nil unless Portable is set
-	findings findings
-	fleet    []devnet.Validator
-	clients  []*client.Client
-	gateway  *api.Caller // any one
+	outsider  *outsider  // nil unless Portable is set
+	testimony *testimony // nil unless UseMessages has made the senders
+	fleet     []devnet.Validator
+	clients   []*client.Client
+	gateway   *api.Caller // any one
 }
 
 // OpenTarget reads the network in a folder.
