@@ -56,10 +56,13 @@ type times struct {
 	changed time.Time // in any way, which includes its name; zero if that is not known
 }
 
+// moveTakes bounds the time between the two readings of the clock in one move, of which the directory's may be the first.
+const moveTakes = 100 * time.Millisecond
+
 // movedInto reports whether a file got its name after its last write. A move changes the file and writes the directory at once,
 // where a new owner or mode changes only the file.
 func (t times) movedInto(directory times, margin time.Duration) bool {
-	return t.changed.Sub(t.written) > margin && !directory.written.Before(t.changed)
+	return t.changed.Sub(t.written) > margin && t.changed.Sub(directory.written) <= moveTakes
 }
 
 func identityOf(path string) (identity, error) {

@@ -61,7 +61,7 @@ func TestAnUnlabelledJournalThatWasMovedIntoPlaceIsDoubted(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only there is a file's time of change read")
 	}
-	const skew = 20 * time.Millisecond
+	const skew = moveTakes
 	segment := filepath.Join("log", "segment")
 	exchange := func(name string) func(own, other *machine) {
 		return func(own, other *machine) {
@@ -85,6 +85,7 @@ func TestAnUnlabelledJournalThatWasMovedIntoPlaceIsDoubted(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var both [2]*machine
 			for i := range both {
 				both[i] = &machine{t, filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "trail"), 7}
@@ -99,5 +100,15 @@ func TestAnUnlabelledJournalThatWasMovedIntoPlaceIsDoubted(t *testing.T) {
 				t.Errorf("the doubt is %q", doubt)
 			}
 		})
+	}
+}
+
+func TestAMoveIsNoticedThoughTheClockTicksDuringIt(t *testing.T) {
+	moved := time.Unix(1e9, 0)
+	segment := times{written: moved.Add(-time.Hour), changed: moved}
+	for earlier, want := range map[time.Duration]bool{-time.Minute: true, 0: true, 10 * time.Millisecond: true, time.Second: false} {
+		if got := segment.movedInto(times{written: moved.Add(-earlier)}, time.Minute); got != want {
+			t.Errorf("with its directory written %v before it changed, that it was moved is %v", earlier, got)
+		}
 	}
 }
