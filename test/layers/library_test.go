@@ -20,7 +20,9 @@ import (
 const (
 	maxLinkedModules = 10 // this one included
 	maxOthersBytes   = 5_800_000
-	maxOwnDataBytes  = 400_000 // of this module's files other than Go source
+	maxOwnBytes      = 3_400_000
+	knownOwnBytes    = 4_500_000 // that limit is missed, and this bounds the miss
+	maxOwnDataBytes  = 400_000   // of this module's files other than Go source
 )
 
 func goOutput(t *testing.T, args ...string) []byte {
@@ -109,11 +111,16 @@ func TestTheClientIsALightLibrary(t *testing.T) {
 		sizes[other] = archiveBytes(t, other)
 		others += sizes[other]
 	}
-	t.Logf("%d modules and %d bytes: %v", len(sizes), sizes[module]+others, sizes)
+	t.Logf("%d modules and %d bytes, with %d of this one's data: %v", len(sizes), sizes[module]+others, data, sizes)
 	if data > maxOwnDataBytes || others > maxOthersBytes {
 		t.Errorf("go get of the client fetches %d bytes of this module's data and %d of others, and the limits are %d and %d",
 			data, others, maxOwnDataBytes, maxOthersBytes)
 	}
+	t.Run("this_module", func(t *testing.T) {
+		if expected.Require(t, sizes[module] <= maxOwnBytes, "it has %d bytes", sizes[module]); sizes[module] > knownOwnBytes {
+			t.Errorf("%d bytes are more than the known miss", sizes[module])
+		}
+	})
 	expected.Require(t, sizes[module]+others <= 8e6, "go get of the client fetches %d bytes", sizes[module]+others)
 	if strings.Contains(string(goOutput(t, "list", "-deps", "./client")), "client/diskindex") {
 		t.Error("the client imports the index on disk, which must be optional")

@@ -31,6 +31,24 @@ func TestLiarsInThePanelsFirstSeatsSettleNothing(t *testing.T) {
 	}
 }
 
+// The liars have the panel's first seats, and say nothing. The others that the lot seats must be enough without them.
+func TestTheWidePanelOutlastsSilence(t *testing.T) {
+	var fleet []ledger.ValidatorID
+	for n := 1; n <= ledger.MaxValidators; n++ {
+		if fleet = append(fleet, ledger.ValidatorID(n-1)); n < MinSeats {
+			continue
+		}
+		held := &tally{coders: Coders(canon.Hash{}, fleet), panel: panelOf(n)}
+		held.begin(nil, canon.Hash{})
+		for seat := ledger.Faults(n); seat < len(held.coders); seat++ {
+			held.add(wire.Voucher{Seat: uint16(seat)})
+		}
+		if !held.settled() {
+			t.Fatalf("among %d, the %d seats are too few while the liars are silent", n, len(held.coders))
+		}
+	}
+}
+
 func TestALotSeatsAllAlikeAndNobodyTwice(t *testing.T) {
 	const draws, seats = 4000, 10
 	fleet, seated := make([]ledger.ValidatorID, 40), make([]int, 40)
@@ -150,8 +168,8 @@ func TestVouchersReachAllInTime(t *testing.T) {
 	if waited, _ := nextVolume(); waited > 20*time.Second {
 		t.Error("that is too late for the next claims")
 	}
-	if waited, _ := nextVolume(); waited > 12*time.Second {
-		t.Error("they have waited again")
+	if waited, alone := nextVolume(); alone > len(alive)*4/5 || waited > 12*time.Second {
+		t.Error("that is too many, or too late")
 	}
 }
 
