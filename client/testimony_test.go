@@ -58,3 +58,41 @@ func TestAContradictedClientStillShowsItsSealToASlowerValidator(t *testing.T) {
 		t.Errorf("it ended with %v, and the slower one has its seal: %t", err, heard[1].Load())
 	}
 }
+
+// At its start, a client shows its seal to only 32 validators. This fleet has gone on without that seal, so none of them asks for more.
+func TestAClientThatStartsWithALostSealShowsItToAllOfALargeFleet(t *testing.T) {
+	t.Parallel()
+	r := newRecordingOf(t, 10, 0)
+	lost := r.Network.Sealer()
+	lost.Writer(0)
+	r.Seal()
+	shown := make([]atomic.Bool, len(r.listeners))
+	r.overhear = func(id int, m wire.Message) {
+		if status, is := m.(*wire.Status); is && status.Head != nil && status.Head.Header == lost.State.Head().Header {
+			shown[id].Store(true)
+		}
+	}
+	for id := range r.listeners {
+		r.serve(t, id, func(from uint64, send func(wire.Message)) {
+			send(r.routes())
+			r.updates(from, send)
+		})
+	}
+	c, err := client.Open(client.Options{
+		Genesis: r.Network.Genesis, Key: r.Network.Processors[0], Landmark: r.Network.Trust().Anchor(),
+		Index: indexWithSeal{writer.NewMemoryIndex(1), lost.State.Head()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := errors.Join(c.Acquire(ctx), c.Close()); !errors.Is(err, client.ErrContradicted) {
+		t.Fatalf("it ended with %v", err)
+	}
+	for id := range shown {
+		if !shown[id].Load() {
+			t.Errorf("validator %d of %d has not been shown the seal", id, len(shown))
+		}
+	}
+}

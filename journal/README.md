@@ -621,3 +621,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,500 seeds or on real processes; a thief can still close accounts for good.
 - [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
 - [Tomes and menders under faults](coded-history-under-faults.md): four ways to claim a share that was gone, a binding that could fill the disk, and slow repairs on a full machine.
+- [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 91e36e02. Status: current.
 
-A model that tested how a client follows the log found two faults. This entry supersedes the length of a rest in [the busiest processor](the-busiest-processor.md).
+A model that tested how a client follows the log found two faults. [A later entry](a-queue-shows-by-its-flow.md) supersedes its rests, and corrects what it says of a lost seal. This entry supersedes the length of a rest in [the busiest processor](the-busiest-processor.md).
 
 ## Liars could earn rests of 32 s
 

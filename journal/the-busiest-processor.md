@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: b5d2cc2. Status: current.
 
-The length of a rest is superseded by [a client's sources under faults](following-under-faults.md).
+Its rests are superseded by [a later entry](a-queue-shows-by-its-flow.md).
 
 **Problem.** On 960 validators at 500,000 a second, the processor that sends 42% had a p99 of 9.5 s, and the others about 3 s. With prototypes of a cheaper
 data path it got no answer for 13 s, although the log took 490,000 a second.
