@@ -23,28 +23,17 @@ func anyDigits(pattern string) *regexp.Regexp {
 	return regexp.MustCompile(strings.ReplaceAll(pattern, `\d`, `\p{Nd}`))
 }
 
-const (
-	day   = `(0?[1-9]|[12][0-9]|3[01])`
-	month = `(0?[1-9]|1[0-2])`
-	year  = `(19|20)[0-9]{2}`
-)
-
 var (
-	// wholePart is an amount up to its comma, and any letters before it.
-	wholePart = anyDigits(`^[+\p{Pd}−]?(?:\pL{0,3}\p{Sc}|(\pL+)\.?)?\pZ*(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
-	// lastPart is what may follow the comma of an amount, whatever comes next.
-	lastPart = anyDigits(`^(\d{1,3}([^\d]|$)|\d+\pZ*\p{Sc}|\p{Pd}|=(\PL|$))`)
-	// beforeWord is what may follow it if the next word is a currency's code.
-	beforeWord = anyDigits(`^(?:\d+|=)\pZ*([A-Z]{3})\b`)
-	// otherThing has the forms that begin like lastPart and are known to be something else.
-	otherThing = regexp.MustCompile(`^(` + strings.Join([]string{
-		`[0-9]+(%|(st|nd|rd|th)\b)`,
-		`(` + day + `[./-]` + month + `|` + month + `[./-]` + day + `)[./-](` + year + `|[0-9]{2})\b`,
-		month + `[./-]` + year + `\b`,
-		day + `-?(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)-?(` + year + `|[0-9]{2})\b`,
+	// wholePart is an amount up to its comma. Its groups are a currency's sign, or the letters that may be a currency's name.
+	wholePart = anyDigits(`^[+\p{Pd}−]?(?:(\pL{0,3}\p{Sc})|(\pL+)\.?)?\pZ*(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
+	// lastPart begins what follows the comma of an amount: a digit, or the dash or equals sign that stands for no decimals.
+	lastPart = anyDigits(`^(\d|\p{Pd}|=(\PL|$|[A-Z]{3}([^\w(]|$)))`)
+	// identifier is what programs write as a reference, though it begins with a digit.
+	identifier = anyDigits(`^(` + strings.Join([]string{
+		`[0-9]{4,}$`,             // commaCheck judges it by the rest of the file
+		`(19|20|２０)\d\d[-/.年]\d`, // a year, and a month or a serial number
 		`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`,
-		`[[:xdigit:]]{24}`,
-		`[0-7][0-9A-HJKMNP-TV-Z]{25}$`, // a ULID
+		`[[:alnum:]]{24}`,
 	}, "|") + `)`)
 )
 
@@ -61,16 +50,15 @@ var currencies = sync.OnceValue(func() map[string]bool {
 	return names
 })
 
-// isWritten reports whether a text begins with an amount as people write it, with a comma before its decimals or its last three
-// digits. Anything may follow, as in 12,50 net pay or 12,50-INV7, unless what follows the comma is known to be no money.
+// isWritten reports whether a text begins with an amount that has a comma. Any number of decimals and any text may follow, as in
+// 1,2345 BTC or 12,05/2027.
 func isWritten(text string) bool {
 	whole := wholePart.FindStringSubmatch(text)
-	if whole == nil || whole[1] != "" && !currencies()[strings.ToUpper(whole[1])] {
+	if whole == nil || whole[2] != "" && !currencies()[strings.ToUpper(whole[2])] {
 		return false
 	}
-	rest := text[len(whole[0]):]
-	word := beforeWord.FindStringSubmatch(rest)
-	return (lastPart.MatchString(rest) || word != nil && currencies()[word[1]]) && !otherThing.MatchString(rest)
+	rest, hasCurrency := text[len(whole[0]):], whole[1]+whole[2] != ""
+	return lastPart.MatchString(rest) && (hasCurrency || !identifier.MatchString(rest))
 }
 
 // isDigits reports whether a text has digits on both sides of any comma, and nothing else.

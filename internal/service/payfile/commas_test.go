@@ -75,9 +75,9 @@ func TestNoInsertedCommaChangesAPaidAmount(t *testing.T) {
 
 func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
 	for _, reference := range []string{
-		"", "INV-1001", "invoice 17", "2027-03 rent", "01/2027", "09.01.2027", "13th month salary", "10% bonus", "RF18539007547034",
-		"12ab34cd-0000-4000-8000-000000000001", `"Wages, 2"`, "#101", "=bonus", "1001A", "Q1", "PO 17", "12/31/2027", "31-01-27 rent",
-		"09JAN2027", "09JAN-2027", "12CAD456-0000-4000-8000-000000000001", "２０２７年1月",
+		"", "INV-1001", "invoice 17", "2027-03 rent", "2027-01-09", "2027/114", "RF18539007547034",
+		"12ab34cd-0000-4000-8000-000000000001", `"Wages, 2"`, "#101", "=bonus", "=SUM(A1)", "Q1", "PO 17",
+		"12CAD456-0000-4000-8000-000000000001", "２０２７年1月",
 		"65a1f0c2e4b0a1b2c3d4e5f6", "01ARZ3NDEKTSV4RRFFQ69G5FAV",
 	} {
 		for _, layout := range []string{
@@ -101,7 +101,13 @@ func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
 }
 
 func TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons(t *testing.T) {
-	for _, c := range [][2]string{
+	var cases [][2]string
+	for _, reference := range []string{
+		"01/2027", "09.01.2027", "13th month salary", "10% bonus", "1001A", "12/31/2027", "31-01-27 rent", "09JAN2027", "09JAN-2027",
+	} {
+		cases = append(cases, [2]string{"key,from,to,amount,reference", "1,0:1,1:2,<12>," + reference})
+	}
+	for _, c := range append(cases, [][2]string{
 		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,50 net pay"}, {"key,from,to,amount,reference", "1,0:1,1:2,<12>,101"},
 		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,100234"}, {"key,from,to,reference,amount", "1,0:1,1:2,50,<12>"},
 		{"key,from,to,reference,amount", "1,0:1,1:2,€ 1.200,<12>"}, {"key,amount,reference,from,to", "1,<12>,50,0:1,1:2"},
@@ -109,7 +115,7 @@ func TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons(t *testing.T) {
 		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,7-11"}, {"key,from,to,amount,reference", "1,0:1,1:2,<12>,-bonus"},
 		{"key,from,to,reference,amount", "1,0:1,1:2,EUR 50,<12>"}, {"key,from,to,reference,amount", "1,0:1,1:2,kr.50,<12>"},
 		{"key,from,to,reference,amount", "1,0:1,1:2,R$ 50,<12>"}, {"key,from,to,reference,amount", "1,0:1,1:2,-50,<12>"},
-	} {
+	}...) {
 		with := func(left, right string) string {
 			return strings.NewReplacer("<", left, ">", right).Replace(c[0] + "\n" + c[1] + "\n")
 		}
@@ -128,9 +134,17 @@ func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
 	for _, rest := range []string{
 		"12,50 net pay", "12,50;INV-1001", "12,50\tINV-1001", "12,-;INV-1001", "12,=", "12,５０", "12,٥٠", "12,50EUR/2027", "12,50€/2027",
 		"12,50-INV7", "12,50EUR2027", "12,50kr/2027", "12,50/2027", "12,50-01-2027", "12,-INV7", "12,=EUR", "12,5000 EUR", "1,200.5x7",
+		"12,05/2027", "1,2345 BTC", "1,23456789ETH", "1,2027 BTC", "1,2345/2027", "12,50%",
 	} {
-		if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2," + rest + "\n"); err == nil {
-			t.Errorf("%q pays %v", rest, got)
+		for _, other := range []string{"", "2,0:1,1:2,5,Rent\n", "2,0:1,1:2," + rest + "\n"} {
+			if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2," + rest + "\n" + other); err == nil {
+				t.Errorf("%q pays %v, before %q", rest, got, other)
+			}
+		}
+	}
+	for _, cells := range []string{"EUR 1,2345", "₿1,2345"} {
+		if got, err := amountsOf("key,from,to,reference,amount\n1,0:1,1:2," + cells + "\n"); err == nil {
+			t.Errorf("%q pays %v", cells, got)
 		}
 	}
 }
@@ -138,12 +152,11 @@ func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
 func TestADecimalCommaIsRefusedWhateverIsGluedToIt(t *testing.T) {
 	for glue := rune(' '); glue < 0x300; glue++ {
 		for _, rest := range []string{"", "7", "2027", "INV7", "kr/2027"} {
-			if strings.ContainsRune("0123456789%", glue) {
-				continue
-			}
-			text := "key,from,to,amount,reference\n1,0:1,1:2,12,50" + string(glue) + rest + "\n"
-			if got, err := amountsOf(text); err == nil {
-				t.Errorf("%q pays %v", text, got)
+			for _, amount := range []string{"12,50", "1,2345"} {
+				text := "key,from,to,amount,reference\n1,0:1,1:2," + amount + string(glue) + rest + "\n"
+				if got, err := amountsOf(text); err == nil {
+					t.Errorf("%q pays %v", text, got)
+				}
 			}
 		}
 	}
