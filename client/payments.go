@@ -79,10 +79,15 @@ func (c *Client) Permit(ctx context.Context, key ledger.Key, from, to ledger.Acc
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Permit, Key: key, From: from, To: to, Amount: amount})
 }
 
-// CloseAccount closes one of the processor's accounts for good. The outcome is ledger.Closed, or ledger.NotEmpty if the account has money,
+// CloseAccount closes one of the processor's accounts. The outcome is ledger.Closed, or ledger.NotEmpty if the account has money,
 // or an open hold from or to it. This takes protocol 6.
 func (c *Client) CloseAccount(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
 	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Close, Key: key, From: account})
+}
+
+// ReopenAccount undoes CloseAccount. The outcome is ledger.Invalid if the account is not closed.
+func (c *Client) ReopenAccount(ctx context.Context, key ledger.Key, account ledger.Account) (Result, error) {
+	return c.commitOne(ctx, ledger.Entry{Kind: ledger.Reopen, Key: key, From: account})
 }
 
 // ProveBalance returns a receipt whose Balance is that of one of the processor's accounts at the receipt's position.

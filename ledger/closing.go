@@ -12,14 +12,25 @@ func Available(stored int64) int64 {
 	return stored
 }
 
-// StoredChanges is Changes for whoever keeps a copy of State.Balances: it also gives the mark of an account that the entry closed.
+// StoredChanges is Changes for whoever keeps a copy of State.Balances: it also gives or takes the mark of an account that the entry closed or reopened.
 func (l *Logged) StoredChanges(change func(account Account, amount int64)) {
-	if l.Changes(change); l.Outcome == Closed {
-		change(l.From, ClosedBalance)
+	if l.Changes(change); l.Outcome.Succeeded() {
+		l.marks(change)
 	}
 }
 
-// close executes a Close. That cannot be undone, so a suspended processor, whose key may be stolen, may not.
+// marks gives the change by which an entry that has succeeded sets or clears ClosedBalance, if any.
+func (e *Entry) marks(change func(Account, int64)) {
+	switch e.Kind {
+	case Close:
+		change(e.From, ClosedBalance)
+	case Reopen:
+		change(e.From, -ClosedBalance)
+	default:
+	}
+}
+
+// close executes a Close. A suspended processor, whose key may be stolen, may not.
 func (s *State) close(a Account) Outcome {
 	balance, book := s.balance(a), s.draft.Of(a.Processor)
 	switch {
@@ -40,6 +51,22 @@ func (s *State) close(a Account) Outcome {
 	*balance = ClosedBalance
 	book.Closed++
 	return Closed
+}
+
+// reopen executes a Reopen. Without it, a thief with a processor's key could destroy all of its accounts, whatever its limits.
+func (s *State) reopen(a Account) Outcome {
+	switch balance := s.balance(a); {
+	case s.draft.Roster.Protocol < Protocol6:
+		return Invalid
+	case balance == nil:
+		return UnknownAccount
+	case *balance != ClosedBalance:
+		return Invalid
+	default:
+		*balance = 0
+	}
+	s.draft.Of(a.Processor).Closed--
+	return Posted
 }
 
 // signsOf is for balances of which one is negative. It leaves out those that may be marks of closed accounts.

@@ -101,6 +101,11 @@ func (r *rules) execute(p ledger.ProcessorID, position uint64, e *ledger.Entry) 
 		return ledger.Invalid
 	case e.Kind == ledger.Close:
 		return r.close(e.From)
+	case e.Kind == ledger.Reopen && r.closed[e.From]:
+		r.closed[e.From] = false
+		return ledger.Posted
+	case e.Kind == ledger.Reopen:
+		return ledger.Invalid
 	}
 	return r.permit(p, e)
 }
@@ -253,7 +258,7 @@ func (g *governed) drawEntries(t *rapid.T, p ledger.ProcessorID) []ledger.Entry 
 	e := ledger.Entry{From: drawAccount(t, p), To: anyone(), Amount: rapid.Int64Range(1, 2).Draw(t, "amount")}
 	switch kind := rapid.SampledFrom([]ledger.Kind{
 		ledger.Transfer, ledger.Transfer, ledger.Transfer, ledger.Close, ledger.Permit, ledger.Refuse, ledger.Accept,
-		ledger.Embargo, ledger.Lift, ledger.Freeze, ledger.Unfreeze, ledger.Issue,
+		ledger.Embargo, ledger.Lift, ledger.Freeze, ledger.Unfreeze, ledger.Issue, ledger.Reopen,
 	}).Draw(t, "kind"); {
 	case kind == ledger.Permit && rapid.Bool().Draw(t, "is used"):
 		return []ledger.Entry{{Kind: kind, From: e.From, To: e.To, Amount: e.Amount}, e}

@@ -121,10 +121,25 @@ func TestAClosedAccountTakesNoticesAndNoMoney(t *testing.T) {
 	b.wantBalance("0:1", ledger.Balance{})
 }
 
+func TestAllThatAThiefDoesInsideAProcessorCanBeUndone(t *testing.T) {
+	b := newBank(t)
+	b.amend(limiting(0, ledger.Limits{DailyOutflow: 1}), ledger.Posted)
+	before, reopening := slices.Clone(b.Balances[1]), about(ledger.Reopen, "0:1")
+	b.want(b.w, []ledger.Entry{reopening, pay("0:1", "0:2", 1000), about(ledger.Close, "0:1"), pay("0:2", "1:1", 2000)},
+		ledger.Invalid, ledger.Posted, ledger.Closed, ledger.OverDailyLimit)
+	b.amend(ledger.Amendment{Suspensions: []ledger.Suspension{{Suspended: true}}}, ledger.Posted)
+	b.want(b.w, []ledger.Entry{reopening, reopening, about(ledger.Reopen, "0:4000000")}, ledger.Posted, ledger.Invalid, ledger.UnknownAccount)
+	b.amend(ledger.Amendment{Suspensions: []ledger.Suspension{{}}}, ledger.Posted)
+	b.log("paying back", pay("0:2", "0:1", 1000), ledger.Posted)
+	if err := b.CheckAll(); err != nil || !slices.Equal(b.Balances[1], before) || b.Sealed.Of(0).Closed != 0 {
+		t.Errorf("the accounts are not as they were: %v", err)
+	}
+}
+
 func TestABundleWithANewKindIsNoiseUnderAnOldProtocol(t *testing.T) {
 	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
 		b := bankOf(t, testnet.Shape{Protocol: protocol})
-		for _, e := range []ledger.Entry{about(ledger.Close, "0:1"), permit("0:1", "1:1", 1)} {
+		for _, e := range []ledger.Entry{about(ledger.Close, "0:1"), about(ledger.Reopen, "0:1"), permit("0:1", "1:1", 1)} {
 			signed, decoded := b.w.Bundle(payment, e, payment), new(ledger.Bundle)
 			if err := canon.Decode(canon.Encode(signed), decoded); err != nil {
 				t.Fatal(err)

@@ -47,7 +47,7 @@ func TestMalformedEntries(t *testing.T) {
 		"an index of 2^32":             entry(ledger.Transfer, 0x80, 0x80, 0x80, 0x80, 0x10, 1, 1, 1),
 		"a processor of 2^16":          entry(ledger.Transfer, 1, 0x80, 0x80, 4, 1, 1),
 		"no amount":                    entry(ledger.Transfer, 1, 1, 1),
-		"an unknown kind":              entry(ledger.Permit+1, 0),
+		"an unknown kind":              entry(ledger.Reopen+1, 0),
 		"no options":                   entry(0x80, 1, 1, 1, 1),
 		"an empty set of options":      entry(0x80, 1, 1, 1, 1, 0),
 		"an unknown option":            entry(0x80, 1, 1, 1, 1, 64, 1),

@@ -9,7 +9,8 @@ import (
 )
 
 func init() {
-	register("close", "Close an empty account for good.", &closeCommand{})
+	register("close", "Close an empty account.", &closeCommand{})
+	register("reopen", "Undo the closure of an account.", &closeCommand{reopen: true})
 	register("permit", "Let one payment out of an account that you have frozen or embargoed.", &permitCommand{})
 }
 
@@ -17,11 +18,12 @@ type closeCommand struct {
 	Account ledger.Account `arg:"" help:"One of your accounts."`
 	termsFlags
 	submitFlags
+	reopen bool
 }
 
 func (c *closeCommand) Run(ctx context.Context, out *output) error {
 	c.times = c.Deadline.asFlag("deadline")
-	closure := api.Closure{Key: c.key(), Account: c.Account, Reference: c.Reference, Deadline: c.Deadline.Time}
+	closure := api.Closure{Key: c.key(), Account: c.Account, Reopen: c.reopen, Reference: c.Reference, Deadline: c.Deadline.Time}
 	return c.submit(ctx, out, c.Account.Processor, "/v1/closures", api.Closures{Closures: []api.Closure{closure}})
 }
 

@@ -65,7 +65,7 @@ func describePayment(p *api.Payment) string {
 func describeEvent(e *api.Event) string {
 	text := fmt.Sprintf("%s position %d: %s of %d from %s to %s, %s",
 		e.Time.Format(time.RFC3339), e.Position, e.Kind, e.Amount, e.From, e.To, e.Outcome)
-	if at := fmt.Sprintf("%s position %d: ", e.Time.Format(time.RFC3339), e.Position); e.Kind.Embargoes() || e.Kind == ledger.Close {
+	if at := fmt.Sprintf("%s position %d: ", e.Time.Format(time.RFC3339), e.Position); e.Kind.Embargoes() || e.Kind.NamesAccount() {
 		text = fmt.Sprintf("%s%s of %s", at, e.Kind, e.To)
 	} else if e.Kind == ledger.Permit {
 		text = fmt.Sprintf("%spermit to pay %d from %s to %s", at, e.Permitted, e.From, e.To)

@@ -48,13 +48,16 @@ func (w *world) usualPermit(p ledger.ProcessorID) ledger.Entry {
 	return ledger.Entry{Kind: ledger.Permit, Key: w.newKey(), From: from, To: ledger.Account{Processor: 3 - p, Index: from.Index}, Amount: 7}
 }
 
-// closeAccount often empties the account first, of what the log has had in it so far.
+// closeAccount often empties the account first, of what the log has had in it so far. It may reopen one too.
 func (c *client) closeAccount() {
 	w, account := c.w, c.w.closable(c.processor)
 	if balance := w.referee.model.balanceAt(account, w.referee.height()); balance > 0 && w.chance(0.7) {
 		c.send(ledger.Entry{Key: w.newKey(), From: account, To: ledger.Account{Processor: c.processor, Index: 3}, Amount: balance})
 	}
 	c.send(ledger.Entry{Kind: ledger.Close, Key: w.newKey(), From: account})
+	if w.chance(0.3) {
+		c.send(ledger.Entry{Kind: ledger.Reopen, Key: w.newKey(), From: w.closable(c.processor)})
+	}
 }
 
 // payUnusually pays the authority, or an account that may be closed by then.

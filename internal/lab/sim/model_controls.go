@@ -131,3 +131,14 @@ func (m *model) close(account ledger.Account, height uint64) ledger.Outcome {
 	m.set(account, height, 0) // so that the validators' disks are asked for it
 	return ledger.Closed
 }
+
+func (m *model) reopen(account ledger.Account, height uint64) ledger.Outcome {
+	switch {
+	case m.balanceAt(account, height) < 0:
+		return ledger.UnknownAccount
+	case !m.standingAt(account, height).closed:
+		return ledger.Invalid
+	}
+	m.restand(account, height).closed = false
+	return ledger.Posted
+}

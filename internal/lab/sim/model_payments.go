@@ -65,6 +65,8 @@ func (m *model) judge(l *ledger.Logged, height uint64) {
 		m.expect(l, m.permit(l, height))
 	case l.Kind == ledger.Close:
 		m.expect(l, m.close(l.From, height))
+	case l.Kind == ledger.Reopen:
+		m.expect(l, m.reopen(l.From, height))
 	case (l.Kind == ledger.Amend || l.Kind == ledger.Upgrade) && l.Outcome == ledger.Posted:
 		m.amend(l.Body)
 	}

@@ -13,5 +13,5 @@ func TestControlsAgreeWithTheModel(t *testing.T) {
 	summary := sweep(t, *seeds/10, only(t, "controls"))
 	requireReached(t, summary, "transfer over_payment_limit", "transfer over_daily_limit", "issue over_daily_limit", "paid from a new day's limit",
 		"permit posted", "permit unauthorized", "permit used", "hold refused by the authority", "close closed", "close not_empty",
-		"close account_frozen", "close suspended", "transfer account_closed", "issue account_closed", "embargo account_closed", "restore_done")
+		"close account_frozen", "close suspended", "reopen posted", "transfer account_closed", "issue account_closed", "embargo account_closed", "restore_done")
 }

@@ -2,7 +2,7 @@ package testnet
 
 import "github.com/tidewater-ledger/tidewater/ledger"
 
-// controls returns bundles with the entries that protocol 6 has added. A processor closes its newest accounts, and lets a payment out of a
+// controls returns bundles with the entries that protocol 6 has added. A processor closes its newest accounts, reopens the one before, and lets a payment out of a
 // frozen one. The authority refuses a hold that is none of its own, and gives a permit that stays unused.
 func (t *Traffic) controls() []*ledger.Bundle {
 	if t.sealer.State.Roster().Protocol < ledger.Protocol6 {
@@ -19,6 +19,7 @@ func (t *Traffic) controls() []*ledger.Bundle {
 		{Kind: ledger.Open},
 		{Kind: ledger.Close, From: ledger.Account{Processor: p, Index: next - 1}},
 		{Kind: ledger.Close, From: ledger.Account{Processor: p, Index: next}},
+		{Kind: ledger.Reopen, From: ledger.Account{Processor: p, Index: next - 2}},
 	}
 	authority := []ledger.Entry{{Kind: ledger.Lift, To: t.embargoed}}
 	if h, ok := t.held[t.someHold(p)]; ok {

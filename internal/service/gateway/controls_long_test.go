@@ -120,7 +120,15 @@ func TestAClosedAccountStaysClosedThroughCheckpointsAndLostDisks(t *testing.T) {
 		}
 		want(t, "a payment to it", one(t, b.payer, "transfers", 1, `"from": "0:1", "to": "1:1", "amount": "1"`).Outcome, "account_closed")
 		want(t, "an instant one", b.send(t, b.payer, pacs008(credit(1, tag("TxId", "A"), "1", ""))).statuses(), "RJCT AC04")
+		reopening := one(t, b.payee, "closures", 4, `"account": "1:1", "reopen": true`)
+		paid := one(t, b.payer, "transfers", 2, `"from": "0:1", "to": "1:1", "amount": "7"`)
+		want(t, "reopening it, and paying it", reopening.Outcome+" "+paid.Outcome, "posted posted")
+		for _, c := range []*api.Caller{b.payee, fresh} {
+			got := read[api.Balance](t, c, "/v1/accounts/1:1?wait=1m&min_position=%d", paid.Position)
+			want(t, "its balance then", fmt.Sprint(got.Balance, got.Closed), "7 false")
+		}
 		n.audit(t, closure.Position-1)
+		n.audit(t, reopening.Position-1)
 	})
 }
 

@@ -242,7 +242,7 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.deepEqual(own.participants[1], { processor: 1, name: "processor-1", suspended: false });
   });
 
-  test("a permit lets a frozen account's money out, and the account is then closed", async () => {
+  test("a permit lets a frozen account's money out, and the account is then closed and reopened", async () => {
     const [opened] = await payee.open([{ key: newKey() }]);
     const account = opened!.account!;
     await payer.pay(transfer("0:31", account, 9));
@@ -252,6 +252,9 @@ describe("a live network", { timeout: 300_000 }, () => {
     assert.deepEqual(outcomes(await payee.transfer([transfer(account, "0:31", 9)])), ["posted"]);
     assert.deepEqual(outcomes(await payee.closeAccounts([{ key: newKey(), account }])), ["closed"]);
     assert.deepEqual(outcomes(await payer.transfer([transfer("0:31", account, 1)])), ["account_closed"]);
+    const [reopened] = await payee.closeAccounts([{ key: newKey(), account, reopen: true }]);
+    assert.equal(verifier.verify(await payee.receiptAt(reopened!.position!)).entry?.kind, "reopen");
+    assert.deepEqual(outcomes(await payer.transfer([transfer("0:31", account, 1)])), ["posted"]);
   });
 
   test("an account is opened, and money is issued to it and redeemed", async () => {

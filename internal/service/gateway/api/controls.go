@@ -11,10 +11,11 @@ type Closures struct {
 	Closures []Closure `json:"closures" minItems:"1" maxItems:"16384"`
 }
 
-// Closure closes one of the processor's accounts for good.
+// Closure closes one of the processor's accounts, or reopens it.
 type Closure struct {
 	Key       ledger.Key     `json:"key" doc:"Your name for this closure. It shares one space with the keys of transfers."`
 	Account   ledger.Account `json:"account" doc:"The outcome is closed, or not_empty if it has money, or an open hold from or to it."`
+	Reopen    bool           `json:"reopen,omitzero" doc:"Undo its closure instead. The outcome is posted, or invalid if it is not closed."`
 	Reference string         `json:"reference,omitzero" maxLength:"64"`
 	Deadline  time.Time      `json:"deadline,omitzero"`
 }

@@ -98,3 +98,12 @@ func readFrozen(e *Draft, t jsontext.Token) *api.Problem {
 	}
 	return p
 }
+
+func readReopen(e *Draft, t jsontext.Token) *api.Problem {
+	var reopen bool
+	p := readBool(&reopen, t)
+	if reopen {
+		e.Kind = ledger.Reopen
+	}
+	return p
+}

@@ -65,7 +65,7 @@ var (
 	Embargoes = &Form{"embargoes", ledger.Embargo, []field{
 		keyField, {"account", false, toField.read}, frozenField, referenceField, deadlineField,
 	}}
-	Closures    = &Form{"closures", ledger.Close, []field{keyField, accountField, referenceField, deadlineField}}
+	Closures    = &Form{"closures", ledger.Close, []field{keyField, accountField, {"reopen", true, readReopen}, referenceField, deadlineField}}
 	Permits     = &Form{"permits", ledger.Permit, []field{keyField, fromField, toField, amountField, referenceField, deadlineField}}
 	Issues      = &Form{"issues", ledger.Issue, []field{keyField, toField, amountField, referenceField}}
 	Redemptions = &Form{"redemptions", ledger.Redeem, []field{keyField, amountField, referenceField}}

@@ -12,7 +12,7 @@ import (
 const Suspends = "suspends"
 
 func isControl(l *ledger.Logged) bool {
-	return l.Outcome.Succeeded() && (l.Kind.Embargoes() || l.Kind == ledger.Close || l.Kind == ledger.Permit)
+	return l.Outcome.Succeeded() && (l.Kind.Embargoes() || l.Kind == ledger.Close || l.Kind == ledger.Reopen || l.Kind == ledger.Permit)
 }
 
 // eachEvent visits those of a block that follows a position, in order.

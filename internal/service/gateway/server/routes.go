@@ -81,7 +81,7 @@ func (s *Server) routes(r router) {
 		"Stop or allow the debits of accounts", s.Payments.Submitter(forms.Freezes))
 	post[api.Permits](administer, "/v1/permits", "permit",
 		"Let one payment out of an account that you have frozen or embargoed", s.Payments.Submitter(forms.Permits))
-	post[api.Closures](administer, "/v1/closures", "closeAccounts", "Close empty accounts for good", s.Payments.Submitter(forms.Closures))
+	post[api.Closures](administer, "/v1/closures", "closeAccounts", "Close empty accounts, or reopen them", s.Payments.Submitter(forms.Closures))
 	post[api.Rotation](administer, rotationsPath, "rotateKey",
 		"Replace the processor's long-term key with a fresh one", s.Rotation.Rotate)
 	post[api.Revocation](administer, api.RevocationsPath, "revokeToken",

@@ -12,7 +12,7 @@ func (v *View) showControl(e *history.Event, shown *api.Event) {
 	switch e.Kind {
 	case ledger.Embargo, ledger.Lift:
 		shown.From = authority
-	case ledger.Close:
+	case ledger.Close, ledger.Reopen:
 		shown.To = e.From
 	case ledger.Permit:
 		shown.Amount, shown.Permitted = 0, e.Amount
