@@ -39,7 +39,11 @@ func (c *toleranceCommand) roster(ctx context.Context) (*ledger.Roster, error) {
 		}
 		return review.After, nil
 	case c.Genesis != "":
-		return rosterFlags{c.Genesis, c.Status}.latest(ctx)
+		flags := rosterFlags{c.Genesis, c.Status}
+		if err := flags.awaitPresent(ctx); err != nil {
+			return nil, err
+		}
+		return flags.latest(ctx)
 	case c.Status != "" || c.Proposal != "":
 		return nil, usagef("--status and --proposal need --genesis")
 	}
