@@ -46,6 +46,7 @@ type auditCommand struct {
 
 	History  string `group:"Exports" placeholder:"FILE" help:"Write every transfer as CSV."`
 	Entries  string `group:"Exports" placeholder:"FILE" help:"Write every entry as CSV, with its time and reference: answers to holds and lapses too."`
+	Changes  string `group:"Exports" placeholder:"FILE" help:"Write each opened account, and what each amendment changes, as CSV."`
 	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
 	Flows    string `group:"Exports" placeholder:"FILE" help:"Write what processors have paid one another, from which net-positions answers for any period."`
 	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
@@ -110,7 +111,7 @@ func (c *auditCommand) signs() bool { return c.Join || c.Result != "" }
 // readsLog reports whether a flag is set that --join has no use for.
 func (c *auditCommand) readsLog() bool {
 	return len(c.Validator)+len(c.Address)+len(c.File) > 0 || c.Until != nil || c.Follow || c.netRange() != nil ||
-		cmp.Or(c.State, c.History, c.Entries, c.Flows, c.Raw, c.From, c.To, c.Result, c.Checkpoints) != ""
+		cmp.Or(c.State, c.History, c.Entries, c.Changes, c.Flows, c.Raw, c.From, c.To, c.Result, c.Checkpoints) != ""
 }
 
 func (c *auditCommand) netRange() *audit.Range {
@@ -133,7 +134,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 	headers := anchors.HeadersBeside(genesisFile)
 	o := audit.Options{
 		Genesis: genesis, LogHash: c.LogHash, Listed: headers.Has, Until: c.Until, Follow: c.Follow, State: c.State, Patience: c.Patience,
-		Files:    audit.Files{History: c.History, Entries: c.Entries, Balances: c.Balances, Flows: c.Flows, Raw: c.Raw, Result: c.Result},
+		Files:    audit.Files{History: c.History, Entries: c.Entries, Changes: c.Changes, Balances: c.Balances, Flows: c.Flows, Raw: c.Raw, Result: c.Result},
 		Spare:    append(redirected(), genesisFile, anchors.Beside(genesisFile), string(headers), keyFile),
 		Progress: auditProgress(), Net: c.netRange(), From: c.From, To: c.To, Checkpoints: c.Checkpoints, CheckpointEvery: c.CheckpointEvery,
 	}

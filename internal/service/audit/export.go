@@ -15,6 +15,7 @@ import (
 type Files struct {
 	History  string // CSV: every transfer
 	Entries  string // CSV: every entry of any kind, with its time and all its fields
+	Changes  string // CSV: the account of each opening, and the terms of each amendment
 	Balances string // CSV: every account
 	Flows    string // for ReadFlows
 	// Raw gets the canonical bytes of the blocks up to the one that holds the last position. Their
@@ -30,18 +31,18 @@ func SealsOf(raw string) string { return raw + ".seals" }
 // growing names the files that a resumed audit continues.
 func (f Files) growing() []string {
 	if f.Raw == "" {
-		return []string{f.History, f.Entries, f.Flows, f.Result}
+		return []string{f.History, f.Entries, f.Changes, f.Flows, f.Result}
 	}
-	return []string{f.History, f.Entries, f.Flows, f.Result, f.Raw, SealsOf(f.Raw)}
+	return []string{f.History, f.Entries, f.Changes, f.Flows, f.Result, f.Raw, SealsOf(f.Raw)}
 }
 
 // extents describes the growing files.
-type extents struct{ History, Entries, Raw, Seals, Result, Flows extent }
+type extents struct{ History, Entries, Raw, Seals, Result, Flows, Changes extent }
 
 // exports writes the Files.
 type exports struct {
 	history, entries, raw, seals *output
-	result, flows                *output
+	result, flows, changes       *output
 	balances                     *whole
 	position                     uint64          // the last one recorded
 	atPosition                   extents         // after the block that holds it
@@ -71,6 +72,7 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	}
 	e.history = open(files.History, at.History, "position,key,from,to,amount,outcome\n")
 	e.entries = open(files.Entries, at.Entries, entriesHeading)
+	e.changes = open(files.Changes, at.Changes, changesHeading)
 	e.result = open(files.Result, at.Result, resultHeading)
 	e.flows = open(files.Flows, at.Flows, flowsHeading)
 	if files.Raw != "" {
@@ -105,8 +107,8 @@ func (e *exports) begin() (err error) {
 	return err
 }
 
-// rows are a block's lines for the history and the entries: first those that an earlier run has sent, and then the others.
-type rows [2]struct{ history, entries []byte }
+// rows are a block's lines for the history, the entries and the changes: first those that an earlier run has sent, and then the others.
+type rows [2]struct{ history, entries, changes []byte }
 
 // format adds an entry to rows. It changes nothing else.
 func (e *exports) format(r *rows, l *ledger.Logged) {
@@ -119,6 +121,9 @@ func (e *exports) format(r *rows, l *ledger.Logged) {
 	}
 	if e.entries != nil {
 		part.entries = appendEntry(part.entries, l)
+	}
+	if e.changes != nil {
+		part.changes = appendChange(part.changes, l)
 	}
 }
 
@@ -142,9 +147,10 @@ func (e *exports) block(b *proof.Block, t *tally) error {
 		return err
 	}
 	for i, part := range t.rows {
-		repeating(i == 0, e.history, e.entries)
+		repeating(i == 0, e.history, e.entries, e.changes)
 		e.history.writeLines(part.history)
 		e.entries.writeLines(part.entries)
+		e.changes.writeLines(part.changes)
 	}
 	if e.result != nil {
 		e.record(e.result, t)
@@ -157,7 +163,7 @@ func (e *exports) block(b *proof.Block, t *tally) error {
 	if position := t.sums.Position; position > e.position {
 		e.position, e.atPosition = position, e.extents()
 	}
-	return errors.Join(e.history.flush(), e.entries.flush(), e.raw.flush(), e.seals.flush(), e.result.flush(), e.flows.flush())
+	return errors.Join(e.history.flush(), e.entries.flush(), e.changes.flush(), e.raw.flush(), e.seals.flush(), e.result.flush(), e.flows.flush())
 }
 
 // record writes a value after its length.
@@ -169,15 +175,15 @@ func (e *exports) record(o *output, v canon.Value) {
 
 // headsAPipe reports whether a heading goes where it cannot be taken back.
 func (e *exports) headsAPipe() bool {
-	return slices.ContainsFunc([]*output{e.history, e.entries, e.flows}, func(o *output) bool { return o != nil && o.pipe })
+	return slices.ContainsFunc([]*output{e.history, e.entries, e.changes, e.flows}, func(o *output) bool { return o != nil && o.pipe })
 }
 
 func (e *exports) extents() extents {
-	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent(), e.result.extent(), e.flows.extent()}
+	return extents{e.history.extent(), e.entries.extent(), e.raw.extent(), e.seals.extent(), e.result.extent(), e.flows.extent(), e.changes.extent()}
 }
 
 func (e *exports) sync() error {
-	return errors.Join(e.begin(), e.history.sync(), e.entries.sync(), e.raw.sync(), e.seals.sync(), e.result.sync(), e.flows.sync())
+	return errors.Join(e.begin(), e.history.sync(), e.entries.sync(), e.changes.sync(), e.raw.sync(), e.seals.sync(), e.result.sync(), e.flows.sync())
 }
 
 // finish writes the balances, with the authority's if it has money or if they are asked for.
@@ -210,5 +216,5 @@ func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority boo
 }
 
 func (e *exports) close() error {
-	return errors.Join(e.history.close(), e.entries.close(), e.raw.close(), e.seals.close(), e.result.close(), e.flows.close(), e.balances.close())
+	return errors.Join(e.history.close(), e.entries.close(), e.changes.close(), e.raw.close(), e.seals.close(), e.result.close(), e.flows.close(), e.balances.close())
 }

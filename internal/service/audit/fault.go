@@ -33,20 +33,37 @@ func (f *Fault) Error() string {
 // fork describes two different blocks that were both sealed, which takes a third of the fleet lying.
 func (a *auditor) fork(one, other *served) *Fault {
 	return &Fault{
-		Position: a.report.Position + 1, Height: a.state.Height() + 1,
+		Position: a.nextSealer(one).NextPosition(a.report.Position), Height: a.state.Height() + 1,
 		Problem: fmt.Sprintf("%s and %s hold different blocks, both sealed: %s and %s",
 			one.origin, other.origin, one.block.Header.Hash(), other.block.Header.Hash()),
 	}
 }
 
+// nextSealer returns the roster of the next block. That is a restart order's, if the audit's trust or a copy of the block proves one.
+func (a *auditor) nextSealer(c *served) *ledger.Roster {
+	if ordered := a.state.Awaits(a.Trust.Roster); ordered != nil {
+		return ordered
+	}
+	if c.block != nil && !c.cut {
+		if sealer, err := a.state.SealerOf(c.block); err == nil {
+			return sealer
+		}
+	}
+	return a.state.Roster()
+}
+
 // locate narrows down what is wrong with a copy of the next block.
 func (a *auditor) locate(c *served) *Fault {
+	b, sealer := c.block, a.nextSealer(c)
 	fault := &Fault{
-		Position: a.report.Position + 1, Height: a.state.Height() + 1,
+		Position: sealer.NextPosition(a.report.Position), Height: a.state.Height() + 1,
 		Origin: c.origin, Problem: c.err.Error(), source: c.source,
 	}
-	b := c.block
-	if b == nil || b.Header.Previous != a.state.HeadHash() || b.Verify(a.Scheme, a.state.Roster()) != nil {
+	if b != nil && b.Header.Position >= fault.Position+ledger.PositionStep {
+		fault.Problem += fmt.Sprintf("; the copy claims that a restart order has left out the positions after %d, and does not prove it: "+
+			"if there is such an order, give it as the anchor", a.report.Position)
+	}
+	if b == nil || b.Header.Previous != a.state.HeadHash() || b.Verify(a.Scheme, sealer) != nil {
 		return fault
 	}
 	executed, position := a.rehearse(c), fault.Position
@@ -93,7 +110,7 @@ func (a *auditor) signedPart(slot *proof.Filled, position uint64, cut bool) (end
 
 // rehearse returns what executing the copy's batches gives, or nil if they cannot be executed.
 func (a *auditor) rehearse(c *served) *proof.Block {
-	if c.cut {
+	if c.cut || c.block.Header.Roster != a.state.Roster().Hash { // a bad copy must not put an order in force
 		return nil
 	}
 	batches := make([]*ledger.Batch, len(c.block.Slots))

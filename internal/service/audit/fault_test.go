@@ -52,6 +52,10 @@ func export(t *testing.T, s *testnet.Sealer) *exported {
 
 // audit returns the fault in a raw log with its seals, or nil.
 func (e *exported) audit(t *testing.T, raw, seals string) *Fault {
+	return e.auditUnder(t, e.Network.Trust(), raw, seals)
+}
+
+func (e *exported) auditUnder(t *testing.T, trust proof.Trust, raw, seals string) *Fault {
 	write(t, e.path, raw)
 	write(t, SealsOf(e.path), seals)
 	file, err := OpenFile(e.path)
@@ -60,7 +64,7 @@ func (e *exported) audit(t *testing.T, raw, seals string) *Fault {
 	}
 	defer file.Close()
 	o := options(e.Sealer)
-	o.Sources = []Source{file}
+	o.Trust, o.Sources = trust, []Source{file}
 	_, err = Run(t.Context(), o)
 	var f *Fault
 	if err != nil && !errors.As(err, &f) {

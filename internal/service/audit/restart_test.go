@@ -1,10 +1,14 @@
 package audit
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // The order's own block is the first to have the joiner's book, and has its entries too.
@@ -44,6 +48,40 @@ func TestAnAuditPassesARestartOrderByWhichAProcessorJoins(t *testing.T) {
 		report := run(t, o)
 		if checkExports(t, s, o.Files, report); (len(report.Suspended) > 0) != (until > order.Since.Position) {
 			t.Errorf("at position %d, %v are suspended", until, report.Suspended)
+		}
+	}
+}
+
+func TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions(t *testing.T) {
+	first := testnet.New(testnet.Shape{Committees: 1, Size: 4}).Sealer()
+	first.Seal(first.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
+	kept, last := first.State.Height(), first.State.Books().Position
+	s, order := first.Restarted(kept)
+	w := s.Network.Writer(0, s.State.Books().Of(0).Generation+1)
+	bundle := w.Bundle(testnet.Transfer(2, "0:1", "1:1", 5))
+	s.Seal(w.Swap, bundle)
+	log, block, begins := export(t, s), s.Blocks[kept], order.Roster.Skipped()+1
+	start, payload := log.starts[kept]+4, log.starts[kept]+4+bytes.Index(canon.Encode(canon.Func(block.CodeCanonical)), bundle.Payload)
+	if len(block.Order) == 0 || block.Header.Position != begins+1 {
+		t.Fatalf("the order's block ends at %d", block.Header.Position)
+	}
+	for at := start; at < log.starts[kept+1]; at += 7 {
+		damaged := []byte(log.raw)
+		damaged[at] ^= 1
+		if f := log.auditUnder(t, order, string(damaged), log.seals); f == nil || f.Position < begins || f.Position > begins+1 {
+			t.Fatalf("with the order as the anchor, damage to byte %d gives %v", at-start, f)
+		}
+		f := log.audit(t, string(damaged), log.seals)
+		unproved := at < start+len(canon.Encode(&block.Header)) || strings.Contains(f.Problem, "does not prove it")
+		if f.Position < begins && (f.Position != last+1 || !unproved) {
+			t.Fatalf("without an anchor, damage to byte %d gives %v", at-start, f)
+		}
+	}
+	damaged := []byte(log.raw)
+	damaged[payload+1] ^= 1
+	for _, trust := range []proof.Trust{order, s.Network.Trust()} {
+		if f := log.auditUnder(t, trust, string(damaged), log.seals); f.Position != begins+1 {
+			t.Errorf("damage to the transfer at %d gives %v", begins+1, f)
 		}
 	}
 }
