@@ -52,6 +52,14 @@ func (a *auditor) nextSealer(c *served) *ledger.Roster {
 	return a.state.Roster()
 }
 
+// claimsOrder reports whether an unverified header reads as the first of a restart order. Mere damage to another is most unlikely to.
+func (a *auditor) claimsOrder(h *proof.Header) bool {
+	const mostSteps, mostEntries = 100, 1 << 24
+	steps := h.Position/ledger.PositionStep - a.report.Position/ledger.PositionStep
+	return h.Previous == a.state.HeadHash() && h.Roster != a.state.Roster().Hash &&
+		steps > 0 && steps < mostSteps && h.Position%ledger.PositionStep < mostEntries
+}
+
 // locate narrows down what is wrong with a copy of the next block.
 func (a *auditor) locate(c *served) *Fault {
 	b, sealer := c.block, a.nextSealer(c)
@@ -59,9 +67,11 @@ func (a *auditor) locate(c *served) *Fault {
 		Position: sealer.NextPosition(a.report.Position), Height: a.state.Height() + 1,
 		Origin: c.origin, Problem: c.err.Error(), source: c.source,
 	}
-	if b != nil && b.Header.Position >= fault.Position+ledger.PositionStep {
-		fault.Problem += fmt.Sprintf("; the copy claims that a restart order has left out the positions after %d, and does not prove it: "+
-			"if there is such an order, give it as the anchor", a.report.Position)
+	if b != nil && b.Header.Begins(sealer) && c.cut { // the order comes behind the slots
+		b.Order = proof.OrderOf(sealer)
+	} else if b != nil && sealer == a.state.Roster() && a.claimsOrder(&b.Header) {
+		fault.Position = b.Header.Position/ledger.PositionStep*ledger.PositionStep + 1
+		fault.Problem += fmt.Sprintf("; by its own word, which cannot be checked, a restart order has left out the positions after %d", a.report.Position)
 	}
 	if b == nil || b.Header.Previous != a.state.HeadHash() || b.Verify(a.Scheme, sealer) != nil {
 		return fault

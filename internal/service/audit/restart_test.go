@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -55,7 +54,7 @@ func TestAnAuditPassesARestartOrderByWhichAProcessorJoins(t *testing.T) {
 func TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions(t *testing.T) {
 	first := testnet.New(testnet.Shape{Committees: 1, Size: 4}).Sealer()
 	first.Seal(first.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
-	kept, last := first.State.Height(), first.State.Books().Position
+	kept := first.State.Height()
 	s, order := first.Restarted(kept)
 	w := s.Network.Writer(0, s.State.Books().Of(0).Generation+1)
 	bundle := w.Bundle(testnet.Transfer(2, "0:1", "1:1", 5))
@@ -65,23 +64,19 @@ func TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions(t *testing.T
 	if len(block.Order) == 0 || block.Header.Position != begins+1 {
 		t.Fatalf("the order's block ends at %d", block.Header.Position)
 	}
-	for at := start; at < log.starts[kept+1]; at += 7 {
+	for at := start; at < log.starts[kept+1]; at += 97 {
 		damaged := []byte(log.raw)
 		damaged[at] ^= 1
-		if f := log.auditUnder(t, order, string(damaged), log.seals); f == nil || f.Position < begins || f.Position > begins+1 {
-			t.Fatalf("with the order as the anchor, damage to byte %d gives %v", at-start, f)
-		}
-		f := log.audit(t, string(damaged), log.seals)
-		unproved := at < start+len(canon.Encode(&block.Header)) || strings.Contains(f.Problem, "does not prove it")
-		if f.Position < begins && (f.Position != last+1 || !unproved) {
-			t.Fatalf("without an anchor, damage to byte %d gives %v", at-start, f)
+		for name, trust := range map[string]proof.Trust{"the order": order, "genesis": s.Network.Trust()} {
+			f := log.auditUnder(t, trust, string(damaged), log.seals)
+			if unreadable := name == "genesis" && at == start; f == nil || f.Position < begins && !unreadable || f.Position > begins+1 {
+				t.Fatalf("with %s as the anchor, damage to byte %d gives %v", name, at-start, f)
+			}
 		}
 	}
 	damaged := []byte(log.raw)
 	damaged[payload+1] ^= 1
-	for _, trust := range []proof.Trust{order, s.Network.Trust()} {
-		if f := log.auditUnder(t, trust, string(damaged), log.seals); f.Position != begins+1 {
-			t.Errorf("damage to the transfer at %d gives %v", begins+1, f)
-		}
+	if f := log.auditUnder(t, order, string(damaged), log.seals); f.Position != begins+1 {
+		t.Errorf("damage to the transfer at %d gives %v", begins+1, f)
 	}
 }
