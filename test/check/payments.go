@@ -17,7 +17,7 @@ const (
 	freezable = 4 // the last of the hot accounts are frozen and thawed all the while
 )
 
-// requestOf gives the path and the body that submit entries, which are all transfers, all answers or all freezes.
+// requestOf gives the path and the body that submit entries, which are all of one call.
 func requestOf(entries []transfer) (path string, body []byte) {
 	list, items := "transfers", make([]any, len(entries))
 	for i, e := range entries {
@@ -28,6 +28,10 @@ func requestOf(entries []transfer) (path string, body []byte) {
 			list, items[i] = "freezes", map[string]any{"key": e.Key, "account": e.From, "frozen": e.Kind == "freeze"}
 		case "embargo", "lift":
 			list, items[i] = "embargoes", map[string]any{"key": e.Key, "account": e.To, "frozen": e.Kind == "embargo"}
+		case "close", "reopen":
+			list, items[i] = "closures", map[string]any{"key": e.Key, "account": e.From, "reopen": e.Kind == "reopen"}
+		case "permit":
+			list, items[i] = "permits", map[string]any{"key": e.Key, "from": e.From, "to": e.To, "amount": e.Amount}
 		}
 	}
 	body, _ = json.Marshal(map[string]any{list: items}) // strings and numbers always encode

@@ -89,6 +89,8 @@ type op struct {
 	Suspended  []int `json:"suspended,omitempty"`
 	Reinstated []int `json:"reinstated,omitempty"`
 
+	Limits *limits `json:"limits,omitempty"` // that an amendment sets
+
 	Clock      int64  `json:"clock_ns,omitempty"` // the time of day at which the record's clock started
 	Held       uint64 `json:"held,omitempty"`
 	Voters     []int  `json:"voters,omitempty"`

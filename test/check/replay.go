@@ -33,6 +33,7 @@ func (f funds) stopped() bool { return f.frozen || f.embargoed }
 // A replay is the check's own execution of the history. It takes only the order from the audit and the times from the
 // headers, and works out outcomes, balances and the ends of holds again.
 type replay struct {
+	controls
 	openings   []opening
 	byName     map[name]entry
 	byPosition map[uint64]entry
@@ -63,7 +64,7 @@ func (j *judge) replayHistory() {
 		holds: map[uint64]entry{}, ended: map[uint64]entry{}, room: map[int]int{},
 		endOf: map[uint64]entry{}, returned: map[uint64]int64{},
 		quota: j.holdQuota, placed: map[[2]int]int{}, holdEvents: map[int][]entry{}, totals: map[int][]totals{},
-		amendments: map[uint64]*op{}, suspended: map[int]bool{},
+		amendments: map[uint64]*op{}, suspended: map[int]bool{}, controls: newControls(),
 	}
 	for _, o := range j.ops {
 		if o.Kind == opAmend {
@@ -220,6 +221,7 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 			outcomes = append(outcomes, outcome)
 		}
 	}
+	r.rejectByControls(e, reject)
 	from, payerExists := r.funds(e.From)
 	switch e.Kind {
 	case "":
@@ -230,13 +232,13 @@ func (r *replay) rejections(e entry, moved map[string]int64) (outcomes []string)
 		reject("unknown_account", !payerExists && !e.isRelease() || !payeeExists)
 		reject("insufficient_funds", payerExists && available < amount)
 		reject("overflow", available >= amount && amount > 0 && to.available+to.held+moved[e.To] > math.MaxInt64-amount)
-		reject("account_frozen", from.stopped())
+		reject("account_frozen", from.frozen || from.embargoed && !r.isPermitted(e))
 		reject("suspended", r.suspended[e.processor] || r.suspended[processorOf(e.To)])
 		reject("over_quota", e.HoldUntil != "" && r.overQuota(e))
 		reject("expired", e.HoldUntil != "" && r.now >= instant(e.HoldUntil))
 	case "accept", "refuse":
 		hold, open := r.holds[e.Hold]
-		reject("unknown_hold", !open || processorOf(hold.To) != e.processor || r.now >= instant(hold.HoldUntil))
+		reject("unknown_hold", !open || processorOf(hold.To) != e.processor && !r.mayRefuse(e, hold) || r.now >= instant(hold.HoldUntil))
 		reject("suspended", e.Kind == "accept" && r.suspended[e.processor])
 	case "embargo", "lift":
 		_, exists := r.funds(e.To)
@@ -262,6 +264,8 @@ func success(e entry) string {
 		return "held"
 	case e.Kind == "refuse":
 		return "released"
+	case e.Kind == "close":
+		return "closed"
 	}
 	return "posted"
 }
@@ -277,6 +281,7 @@ func amountOf(e entry) int64 {
 // apply executes an entry that succeeds.
 func (r *replay) apply(e entry) {
 	hold := r.holds[e.Hold]
+	r.applyControls(e)
 	switch {
 	case e.Kind == "freeze" || e.Kind == "unfreeze":
 		state, _ := r.funds(e.From)

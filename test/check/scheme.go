@@ -42,16 +42,20 @@ func (f *fleet) govern(ctx context.Context) error {
 	}
 	f.rec.fault("freeze accounts, and suspend processor %d and replace its key", robbedID)
 	embargo("embargo", 0, robbedID, 2)
-	if err := f.replaceKey(ctx, dir, authority.gateways[0]); err != nil {
+	drill := f.newDrill(authority)
+	f.expect(ctx, "a closure commits", drill.closeAccount)
+	if err := f.replaceKey(ctx, dir, authority.gateways[0], &drill.limits); err != nil {
 		return err
 	}
+	f.expect(ctx, "the authority cleans up", drill.cleanUp)
 	f.linger(ctx)
 	if err := f.wipeSome(ctx); err != nil || !f.awaitVoters(ctx) {
 		return err
 	}
+	f.expect(ctx, "payments meet the controls", drill.finish)
 	f.rec.fault("reinstate processor %d", robbedID)
 	embargo("lift", robbedID, 2)
-	reinstate := &op{Kind: opAmend, Reinstated: []int{robbedID}}
+	reinstate := &op{Kind: opAmend, Reinstated: []int{robbedID}, Limits: &limits{Processor: drill.limits.Processor}}
 	if err := f.amend(ctx, dir, authority.gateways[0], reinstate, "--reinstate", strconv.Itoa(robbedID)); err != nil {
 		return err
 	}
@@ -96,7 +100,8 @@ func (f *fleet) startAuthority(dir string) (*client, error) {
 }
 
 // replaceKey leaves the gateways running with the old key for a while, as a thief would, and then gives them the new one.
-func (f *fleet) replaceKey(ctx context.Context, dir string, through *gateway) error {
+// Its amendment also sets limits.
+func (f *fleet) replaceKey(ctx context.Context, dir string, through *gateway, set *limits) error {
 	f.gatewayFaults.Lock()
 	defer f.gatewayFaults.Unlock()
 	name, robbed := fmt.Sprint("processor-", robbedID), f.clients[robbedID].gateways
@@ -105,7 +110,7 @@ func (f *fleet) replaceKey(ctx context.Context, dir string, through *gateway) er
 	if err != nil {
 		return err
 	}
-	o := &op{Kind: opAmend, Suspended: []int{robbedID}}
+	o := &op{Kind: opAmend, Suspended: []int{robbedID}, Limits: set}
 	err = f.amend(ctx, dir, through, o, "--suspend", strconv.Itoa(robbedID), "--rekey-processor", filepath.Join(dir, "descriptor.json"))
 	if err != nil {
 		return err
@@ -123,7 +128,7 @@ func (f *fleet) amend(ctx context.Context, dir string, through *gateway, o *op, 
 		return f.net.tidewater(ctx, answer, slices.Concat([]string{"amend"}, args, []string{"--genesis", f.net.genesisPath()})...)
 	}
 	proposal := filepath.Join(dir, "proposal"+changes[0])
-	err := run(new(any), append([]string{"propose", "--status", "http://" + f.net.admin[0], "--out", proposal}, changes...)...)
+	err := run(new(any), append([]string{"propose", "--status", "http://" + f.net.admin[0], "--out", proposal, "--limit", o.Limits.flag()}, changes...)...)
 	submit := []string{"submit", "--url", through.address, "--token", through.token, "--wait", "2m", proposal}
 	for operator := range f.net.genesis.Threshold {
 		key := filepath.Join(f.net.dir, "keys", fmt.Sprintf("operator-%d.key", operator))

@@ -18,6 +18,7 @@ const (
 	kindAccept   = 7
 	kindEmbargo  = 13
 	kindLift     = 14
+	kindPermit   = 18
 )
 
 // A slot is one of the raw log's, as docs/formats.md lays it out.
@@ -238,6 +239,10 @@ func (c *cursor) entry() (kind int, key, body []byte) {
 	switch {
 	case kind < kindOpen:
 		for range 4 {
+			c.varint()
+		}
+	case kind == kindPermit:
+		for range 5 {
 			c.varint()
 		}
 	case kind < kindAccept:
