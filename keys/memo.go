@@ -7,7 +7,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -21,10 +20,12 @@ type MemoPublic [32]byte
 // A memo is encrypted under a secret that its two parties share. So its sender can read it again, from the log alone,
 // and nobody can pass another's memo off as its own.
 type MemoPrivate struct {
-	key *ecdh.PrivateKey
+	key    *ecdh.PrivateKey
+	tagger Tagger
+	tags   keyedHash // under its secret
 
 	mu      sync.Mutex
-	secrets map[MemoPublic][]byte // that it shares with others; each takes far longer to compute than a memo to encrypt
+	secrets map[MemoPublic]*keyedHash // that it shares with others; each takes far longer to compute than a memo to encrypt
 }
 
 // maxSecrets bounds the shared secrets that one key remembers. One processor's keys must not fill it, or each memo that is
@@ -59,11 +60,12 @@ func MemoKeysOf(key Signer) ([]*MemoPrivate, error) {
 // MemoFromSeed derives a memo key from 32 secret bytes.
 func MemoFromSeed(seed [32]byte) *MemoPrivate {
 	key, _ := ecdh.X25519().NewPrivateKey(seed[:]) // any 32 bytes are a key
-	return &MemoPrivate{key: key, secrets: map[MemoPublic][]byte{}}
+	tagger := Tagger{MemoPublic(key.PublicKey().Bytes()), canon.Sum("memo-tag", key.Bytes())}
+	return &MemoPrivate{key: key, tagger: tagger, tags: keyedHash{secret: tagger.Secret[:]}, secrets: map[MemoPublic]*keyedHash{}}
 }
 
 // Public returns the key that goes into the roster.
-func (k *MemoPrivate) Public() MemoPublic { return MemoPublic(k.key.PublicKey().Bytes()) }
+func (k *MemoPrivate) Public() MemoPublic { return k.tagger.Public }
 
 // Tag is that of k's Tagger.
 func (k *MemoPrivate) Tag(text []byte) canon.Hash { return k.Tagger().Tag(text) }
@@ -94,18 +96,17 @@ func (k *MemoPrivate) Decrypt(other MemoPublic, context canon.Hash, memo []byte)
 // EncryptAlike is Encrypt, but gives the same memo for the same text and context, so that a retry equals its first copy.
 // The nonce is a keyed hash of both, and so confirms no stranger's guess.
 func (k *MemoPrivate) EncryptAlike(other MemoPublic, context canon.Hash, text []byte) ([]byte, error) {
-	nonce, err := k.derive(other, canon.Sum("memo-nonce", context[:], text), nonceSize)
+	nonce, err := k.derive(other, canon.Sum("memo-nonce", context[:], text))
 	if err != nil {
 		return nil, err
 	}
-	return k.seal(other, context, nonce, text)
+	return k.seal(other, context, nonce[:nonceSize], text)
 }
 
 // EncryptTagged is EncryptAlike, with a nonce from which k's Tagger can tell the memo's subject again.
 func (k *MemoPrivate) EncryptTagged(other MemoPublic, context canon.Hash, text, subject []byte) ([]byte, error) {
-	tagger, whole := k.Tagger(), canon.Sum("memo-salt", context[:], text)
-	salt := tagger.Tag(whole[:])
-	return k.seal(other, context, tagger.nonce(salt[:saltSize], context, subject), text)
+	salt := k.tags.sum(canon.Sum("memo-salt", context[:], text))
+	return k.seal(other, context, nonceOf(salt[:saltSize], k.tags.sum(salted(salt[:saltSize], context, subject))), text)
 }
 
 func (k *MemoPrivate) seal(other MemoPublic, context canon.Hash, nonce, text []byte) ([]byte, error) {
@@ -117,7 +118,7 @@ func (k *MemoPrivate) seal(other MemoPublic, context canon.Hash, nonce, text []b
 	if err != nil {
 		return nil, err
 	}
-	return shared.Seal(slices.Clone(nonce), nonce, text, nil), nil
+	return shared.Seal(append(make([]byte, 0, len(text)+MemoOverhead), nonce...), nonce, text, nil), nil
 }
 
 func (k *MemoPrivate) cipher(other MemoPublic, context canon.Hash) (cipher.AEAD, error) {
@@ -130,26 +131,27 @@ func (k *MemoPrivate) cipher(other MemoPublic, context canon.Hash) (cipher.AEAD,
 
 // block has a key for each context, so that nonces never come near to repeating under one.
 func (k *MemoPrivate) block(other MemoPublic, context canon.Hash) (cipher.Block, error) {
-	key, err := k.derive(other, context, 32)
+	key, err := k.derive(other, context)
 	if err != nil {
 		return nil, err
 	}
-	return aes.NewCipher(key)
+	return aes.NewCipher(key[:])
 }
 
-// derive returns bytes that only k and the other party can compute.
-func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash, length int) ([]byte, error) {
+// derive returns bytes that only k and the other party can compute: the first block of HKDF.
+func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash) (canon.Hash, error) {
 	k.mu.Lock()
 	secret := k.secrets[other]
 	k.mu.Unlock()
 	if secret == nil {
 		public, _ := ecdh.X25519().NewPublicKey(other[:]) // any 32 bytes are a key
-		var err error
-		if secret, err = k.key.ECDH(public); err != nil {
-			return nil, err
+		agreed, err := k.key.ECDH(public)
+		if err != nil {
+			return canon.Hash{}, err
 		}
-		if secret, err = hkdf.Extract(sha256.New, secret, nil); err != nil { // the half of HKDF that is the same for every memo
-			return nil, err
+		secret = new(keyedHash)
+		if secret.secret, err = hkdf.Extract(sha256.New, agreed, nil); err != nil { // the half of HKDF that is the same for every memo
+			return canon.Hash{}, err
 		}
 		k.mu.Lock()
 		if len(k.secrets) >= maxSecrets {
@@ -158,7 +160,7 @@ func (k *MemoPrivate) derive(other MemoPublic, info canon.Hash, length int) ([]b
 		k.secrets[other] = secret
 		k.mu.Unlock()
 	}
-	return hkdf.Expand(sha256.New, secret, string(info[:]), length)
+	return secret.sum(info, 1), nil
 }
 
 // Code implements canon.Value. A party without a key takes no bytes for one.

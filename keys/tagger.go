@@ -18,9 +18,7 @@ type Tagger struct {
 }
 
 // Tagger returns k's.
-func (k *MemoPrivate) Tagger() Tagger {
-	return Tagger{k.Public(), canon.Sum("memo-tag", k.key.Bytes())}
-}
+func (k *MemoPrivate) Tagger() Tagger { return k.tagger }
 
 // Tag returns a hash of a text that only t's holder can compute.
 func (t Tagger) Tag(text []byte) canon.Hash {
@@ -32,25 +30,29 @@ func (t Tagger) Tag(text []byte) canon.Hash {
 // saltSize bytes of a nonce keep apart the few texts that one entry's copies can have, since each entry has a cipher of its own.
 const saltSize = nonceSize / 2
 
-func (t Tagger) nonce(salt []byte, context canon.Hash, subject []byte) []byte {
-	sum := canon.Sum("memo-subject", salt, context[:], subject)
-	tag := t.Tag(sum[:])
+// salted is what is tagged for the rest of a nonce.
+func salted(salt []byte, context canon.Hash, subject []byte) canon.Hash {
+	return canon.Sum("memo-subject", salt, context[:], subject)
+}
+
+func nonceOf(salt []byte, tag canon.Hash) []byte {
 	return slices.Concat(salt, tag[:nonceSize-saltSize])
 }
 
 // Recognises reports whether t's key has made a memo by EncryptTagged, with this context and subject. It looks only at the nonce,
 // so the memo must be known to be its owner's.
 func (t Tagger) Recognises(memo []byte, context canon.Hash, subject []byte) bool {
-	return len(memo) >= nonceSize && hmac.Equal(memo[:nonceSize], t.nonce(memo[:saltSize], context, subject))
+	if len(memo) < nonceSize {
+		return false
+	}
+	sum := salted(memo[:saltSize], context, subject)
+	return hmac.Equal(memo[:nonceSize], nonceOf(memo[:saltSize], t.Tag(sum[:])))
 }
 
 // Wrapper returns a secret that only k and the other party can compute, for one context. Either can hand it on without its key.
 func (k *MemoPrivate) Wrapper(other MemoPublic, context canon.Hash) (Wrapper, error) {
-	secret, err := k.derive(other, context, len(Wrapper{}))
-	if err != nil {
-		return Wrapper{}, err
-	}
-	return Wrapper(secret), nil
+	secret, err := k.derive(other, context)
+	return Wrapper(secret), err
 }
 
 // Wrapper encrypts Taggers.

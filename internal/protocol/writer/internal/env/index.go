@@ -79,7 +79,7 @@ const hashedContents = 0xff
 // ContentsOf returns what an Index remembers of an entry.
 func ContentsOf(e *ledger.Entry) (c Contents) {
 	if !e.Kind.Moves() || !e.Plain() {
-		var room [160]byte
+		var room [512]byte // for a hold with a usual memo
 		sum := canon.Sum("contents", e.Append(room[:0]))
 		c[0] = hashedContents
 		copy(c[1:], sum[:])
