@@ -124,7 +124,7 @@ func (t *Transaction) Answering(s *Scheme, p *Payment) *Fault {
 	if reference := t.Details.root.child("OrgnlTxRef"); reference != nil {
 		header, delivered, _ := s.creditTransfer(p, &p.Details)
 		news := slices.DeleteFunc(slices.Clone(reference.children), func(said *element) bool {
-			name := said.name.Local
+			name := said.name
 			if slices.Contains(parties, name) && said.child("Pty") != nil {
 				said = nest(name, &element{children: said.child("Pty").children})
 			}

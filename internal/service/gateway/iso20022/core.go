@@ -76,7 +76,7 @@ var core = group("",
 // partOf returns what the shape holds of an element, or nil if that is nothing.
 func (s *shape) partOf(e *element) *element {
 	if s.children != nil {
-		if parts := s.partsOf(e); len(parts) == 0 || !slices.Equal(parts, e.children) || len(e.text)+len(e.currency) > 0 {
+		if parts := s.partsOf(e); len(parts) == 0 || !slices.Equal(parts, e.children) || len(e.text)+len(e.currency()) > 0 {
 			return branch(s.name, parts...)
 		}
 		return e
@@ -97,7 +97,7 @@ func (s *shape) partsOf(e *element) []*element {
 		child, before := &s.children[i], len(parts)
 		room := max(child.most, 1)
 		for _, each := range e.children {
-			if room == 0 || each.name.Local != child.name {
+			if room == 0 || each.name != child.name {
 				continue
 			}
 			if part := child.partOf(each); part != nil {
@@ -122,7 +122,7 @@ func (s *shape) append(data []byte, e *element) []byte {
 	}
 	for _, child := range e.children {
 		i := 0
-		for s.children[i].name != child.name.Local {
+		for s.children[i].name != child.name {
 			i++
 		}
 		data = s.children[i].append(append(data, byte(i+1)), child)
@@ -133,7 +133,7 @@ func (s *shape) append(data []byte, e *element) []byte {
 // read is the inverse of append. It returns nil if the data ends too soon, or names an element that has no place.
 func (s *shape) read(room *slab, data string) (e *element, rest string) {
 	e = room.element()
-	if e.name.Local = s.name; s.children == nil {
+	if e.name = s.name; s.children == nil {
 		length, n := uvarint(data)
 		if n <= 0 || length > uint64(len(data)-n) {
 			return nil, ""

@@ -53,7 +53,7 @@ func carriedBy(families ...Family) *elementType {
 		if header[0].name == "GrpHdr" {
 			header = header[0].of.members
 		}
-		t.members = slices.Concat(t.members, layouts[f].transactionType().members, header)
+		t.add(layouts[f].transactionType().members...).add(header...)
 	}
 	return t
 }
@@ -95,7 +95,7 @@ func encodeElements(root *element) []byte {
 	var texts []string
 	whole, rest := make([]string, 0, usualChildren), []string(nil) // the names so far, of which the schema has only so many
 	for _, e := range root.children {
-		switch name := e.name.Local; {
+		switch name := e.name; {
 		case slices.Contains(whole, name):
 			continue
 		case slices.Contains(rest, name):
@@ -139,7 +139,7 @@ func (d *Details) trimmedTexts() (texts map[string][]string, spaced bool) {
 	for _, child := range d.root.children {
 		child.walk("", func(path string, e *element) {
 			if text := strings.Trim(e.text, xmlSpace); path != "/MsgId" {
-				texts[path], spaced = append(texts[path], text, e.currency), spaced || len(text) < len(e.text)
+				texts[path], spaced = append(texts[path], text, e.currency()), spaced || len(text) < len(e.text)
 			}
 		})
 	}
@@ -201,8 +201,9 @@ func (d *Details) text(path string) string { return d.at(path).optional() }
 func (d *Details) as(name string, t *elementType) *element {
 	e := empty(name)
 	if d.root != nil {
-		e.children = slices.DeleteFunc(slices.Clone(d.root.children), func(child *element) bool {
-			name := child.name.Local
+		room := make([]*element, 0, len(d.root.children)+usualAdditions)
+		e.children = slices.DeleteFunc(append(room, d.root.children...), func(child *element) bool {
+			name := child.name
 			return t.place(name) < 0 || slices.Contains(obeyed, name) || slices.Contains(displaced, name) || slices.Contains(ofTheMessage, name)
 		})
 	}

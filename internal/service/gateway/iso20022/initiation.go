@@ -60,7 +60,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 	if !as.sharesLittle(instruction) {
 		return false
 	}
-	as.shared = slices.DeleteFunc(as.shared, func(e *element) bool { return slices.Contains(ofTheInstruction, e.name.Local) })
+	as.shared = slices.DeleteFunc(as.shared, func(e *element) bool { return slices.Contains(ofTheInstruction, e.name) })
 	if at := instruction.quiet().at("ReqdExctnDt/DtTm"); at.present() {
 		as.due = nanoseconds(parseStamp(at.optional()).Time)
 	}
@@ -93,7 +93,7 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 	n := nodeAt(&element{name: sent.name, children: sent.children}, sent.path(), sent.fault)
 	amount := n.at("Amt/InstdAmt")
 	if n.take("Amt"); amount.present() {
-		n.add(nest("IntrBkSttlmAmt", &element{currency: amount.currency, text: amount.text}))
+		n.add(nest("IntrBkSttlmAmt", &element{marks: inCurrency(amount.currency()), text: amount.text}))
 	}
 	n.fill(instruction.child("DbtrAcct"), instruction.child("DbtrAgt"), instruction.child("DbtrAgtAcct"))
 	_, atOnce := accountOf(n.at("CdtrAcct"))

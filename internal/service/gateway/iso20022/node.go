@@ -44,6 +44,9 @@ func (n node) below(path string) node {
 	return n
 }
 
+// rooted returns the same place with its path joined, for one from which every transaction searches.
+func (n node) rooted() node { return nodeAt(n.element, n.path(), n.fault) }
+
 // blaming returns the same place, with another's fault.
 func (n node) blaming(fault **Fault) node {
 	n.fault = fault
@@ -79,11 +82,11 @@ func (n node) all(name string) (found []node) {
 		return nil
 	}
 	for _, child := range n.children {
-		if child.name.Local != name {
+		if child.name != name {
 			continue
 		}
 		found = append(found, nodeAt(child, n.path()+"/"+name+"["+strconv.Itoa(len(found)+1)+"]", n.fault))
-		if child.name.Space != n.name.Space {
+		if child.space() != n.space() {
 			found[len(found)-1].failf(otherNamespace)
 		}
 	}
@@ -101,11 +104,11 @@ func (n node) at(path string) node {
 		e = nil
 		for _, child := range parent.children {
 			switch {
-			case child.name.Local != name:
+			case child.name != name:
 			case e != nil:
 				n.below(path[:end]).failf("this element is repeated")
 			default:
-				if e = child; child.name.Space != parent.name.Space {
+				if e = child; child.space() != parent.space() {
 					n.below(path[:end]).failf(otherNamespace)
 				}
 			}

@@ -57,7 +57,7 @@ func (o *Original) notePosition(n node, prefix string) bool {
 
 // takePosition removes a child of a transaction if it is a position. Any other stays, and is carried.
 func (o *Original) takePosition(n node, name string) {
-	if child := n.at(name); o.notePosition(child, "") && child.attribute+child.currency == "" {
+	if child := n.at(name); o.notePosition(child, "") && child.attribute()+child.currency() == "" {
 		n.take(name)
 	}
 }

@@ -45,10 +45,10 @@ func appendTexts(texts []string, e *element) []string {
 
 func appendElement(data []byte, e *element, coreTexts []string) []byte {
 	begin := func(form, n int) []byte {
-		return binary.AppendUvarint(binary.BigEndian.AppendUint16(data, tagOf(e.name.Local)), uint64(n<<formBits|form))
+		return binary.AppendUvarint(binary.BigEndian.AppendUint16(data, tagOf(e.name)), uint64(n<<formBits|form))
 	}
-	if e.currency != "" {
-		return append(append(begin(hasAmount, len(e.currency)+len(e.text)), e.currency...), e.text...)
+	if e.currency() != "" {
+		return append(append(begin(hasAmount, len(e.currency())+len(e.text)), e.currency()...), e.text...)
 	}
 	if len(e.text) > 0 {
 		if i := slices.Index(coreTexts, e.text); i >= 0 {
@@ -80,7 +80,7 @@ func readElement(data string, coreTexts []string) (e *element, rest string) {
 	case form == hasCoreText, n > uint64(len(rest)), form == hasAmount && n < currencyBytes:
 		return nil, ""
 	case form == hasAmount:
-		e.currency, e.text, rest = rest[:currencyBytes], rest[currencyBytes:n], rest[n:]
+		e.marks, e.text, rest = inCurrency(rest[:currencyBytes]), rest[currencyBytes:n], rest[n:]
 	case form == hasText:
 		e.text, rest = rest[:n], rest[n:]
 	default:

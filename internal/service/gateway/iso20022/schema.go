@@ -26,6 +26,9 @@ type elementType struct {
 	members []member // in the standard's order
 	choice  bool     // exactly one of the members is there
 
+	places   [nameClasses][]int // of the members, by the class of their names
+	required []int
+
 	valid    func(text string) bool
 	expected string // what valid takes, in words
 	trimmed  bool   // space around the text means nothing
@@ -38,6 +41,27 @@ type member struct {
 	required     bool
 	most         int
 	since, until edition
+}
+
+const nameClasses = 32
+
+// classOf is a hash that tells most members of a type apart. A map took longer than a search of them all.
+func classOf(name string) int {
+	if name == "" {
+		return 0
+	}
+	return (int(name[0]) + 5*len(name)) % nameClasses
+}
+
+func (t *elementType) add(members ...member) *elementType {
+	for _, m := range members {
+		class := classOf(m.name)
+		if t.places[class] = append(t.places[class], len(t.members)); m.required {
+			t.required = append(t.required, len(t.members))
+		}
+		t.members = append(t.members, m)
+	}
+	return t
 }
 
 func (m *member) in(ed edition) bool { return m.since <= ed && ed <= m.until }
@@ -82,7 +106,7 @@ func parseSchema(text string) map[string]*elementType {
 			if parts[3] != "" {
 				m.most = number(parts[4], math.MaxInt)
 			}
-			t.members = append(t.members, m)
+			t.add(m)
 		}
 	}
 	return types
@@ -129,9 +153,9 @@ const usualMembers = 160
 // check looks at every element, attribute and character, so that what nobody has thought of is a fault.
 func (t *elementType) check(e *element, ed edition) *Fault {
 	switch {
-	case e.attribute != "":
-		return malformed("/@"+e.attribute, "this attribute is neither obeyed nor carried; leave it out")
-	case t.isAmount && !isCurrency(e.currency), !t.isAmount && e.currency != "":
+	case e.attribute() != "":
+		return malformed("/@"+e.attribute(), "this attribute is neither obeyed nor carried; leave it out")
+	case t.isAmount && !isCurrency(e.currency()), !t.isAmount && e.currency() != "":
 		return malformed("/@Ccy", "an amount has this attribute, as three capital letters, and nothing else has it")
 	case t.valid != nil:
 		return t.checkText(e)
@@ -140,9 +164,9 @@ func (t *elementType) check(e *element, ed edition) *Fault {
 	}
 	counts := append(make([]int32, 0, usualMembers), make([]int32, len(t.members))...)
 	for _, child := range e.children {
-		name := child.name.Local
+		name := child.name
 		i := t.placeIn(name, ed)
-		if child.name.Space != "" {
+		if child.space() != "" {
 			return malformed("/"+name, otherNamespace)
 		}
 		if i < 0 {
@@ -159,8 +183,8 @@ func (t *elementType) check(e *element, ed edition) *Fault {
 	if t.choice && len(e.children) != 1 {
 		return malformed("", "give this in one way only")
 	}
-	for i := range t.members {
-		if m := &t.members[i]; m.required && m.in(ed) && counts[i] == 0 {
+	for _, i := range t.required {
+		if m := &t.members[i]; m.in(ed) && counts[i] == 0 {
 			return malformed("/"+m.name, "this element is required")
 		}
 	}
@@ -192,7 +216,7 @@ func (t *elementType) place(name string) int {
 
 // placeIn is place in one edition, unless that is zero.
 func (t *elementType) placeIn(name string, ed edition) int {
-	for i := range t.members {
+	for _, i := range t.places[classOf(name)] {
 		if m := &t.members[i]; m.name == name && (ed == 0 || m.in(ed)) {
 			return i
 		}
@@ -202,19 +226,26 @@ func (t *elementType) placeIn(name string, ed edition) int {
 
 // arranged returns an element that fits an edition, in the standard's order. It copies what it changes.
 func (t *elementType) arranged(e *element, ed edition) *element {
-	text, children := e.text, make([]*element, 0, 8)
+	type placed struct {
+		*element
+		place int
+	}
+	text, children, same := e.text, make([]placed, 0, usualChildren), true
 	if t.trimmed || t.valid == nil {
 		text = strings.TrimSpace(text)
 	}
-	for i := range t.members {
-		for _, child := range e.children {
-			if m := &t.members[i]; m.name == child.name.Local && m.in(ed) {
-				children = append(children, m.of.arranged(child, ed))
-			}
-		}
+	for k, child := range e.children {
+		i := t.placeIn(child.name, ed)
+		children = append(children, placed{t.members[i].of.arranged(child, ed), i})
+		same = same && children[k].element == child && (k == 0 || children[k-1].place <= i)
 	}
-	if len(text) == len(e.text) && slices.Equal(children, e.children) {
+	if same && len(text) == len(e.text) {
 		return e
 	}
-	return &element{name: e.name, currency: e.currency, text: text, children: append([]*element(nil), children...)}
+	slices.SortStableFunc(children, func(a, b placed) int { return a.place - b.place })
+	out := &element{name: e.name, marks: e.marks, text: text, children: make([]*element, len(children))}
+	for k := range children {
+		out.children[k] = children[k].element
+	}
+	return out
 }

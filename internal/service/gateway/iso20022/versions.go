@@ -75,35 +75,33 @@ var parties = []string{"UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"}
 // it. Nothing is left out. Only an element of another namespace than the message's keeps one.
 func normalized(e *element) *element {
 	size := e.size()
-	return (&slab{elements: make([]element, size), lists: make([]*element, size)}).normalized(e, "", e.name.Space)
+	return (&slab{elements: make([]element, size), lists: make([]*element, size)}).normalized(e, "", e.space())
 }
 
-// movers has the parents in renamed and deepened. Most elements have another.
-var movers = func() (parents []string) {
+// movers has the names in renamed and deepened. Most elements have another.
+var movers = func() (names []string) {
 	for _, places := range []map[[2]string]string{renamed, deepened} {
 		for place := range places {
-			parents = append(parents, place[0])
+			names = append(names, place[1])
 		}
 	}
-	return parents
+	return names
 }()
 
 func (s *slab) normalized(e *element, parent, namespace string) *element {
-	out, place, inner := s.element(), [2]string{parent, e.name.Local}, ""
+	out, place, inner := s.element(), [2]string{parent, e.name}, ""
 	*out = *e
-	if out.name.Space = ""; e.name.Space != namespace {
-		out.name.Space = "other"
-	}
-	if slices.Contains(movers, parent) {
-		out.name.Local, inner = cmp.Or(renamed[place], e.name.Local), deepened[place]
+	out.marks = e.within(namespace)
+	if slices.Contains(movers, e.name) {
+		out.name, inner = cmp.Or(renamed[place], e.name), deepened[place]
 	}
 	if out.children = nil; e.children != nil {
 		out.text = strings.TrimSpace(e.text)
 	}
 	children := make([]*element, 0, usualChildren)
 	for _, child := range e.children {
-		child = s.normalized(child, e.name.Local, namespace)
-		if e.name.Local == "CdtTrfTxInf" && child.name.Local == "AddtlDtTm" && child.holdsOnly(laterTimes) {
+		child = s.normalized(child, e.name, namespace)
+		if e.name == "CdtTrfTxInf" && child.name == "AddtlDtTm" && child.holdsOnly(laterTimes) {
 			children = append(children, child.children...)
 		} else {
 			children = append(children, child)
@@ -112,13 +110,13 @@ func (s *slab) normalized(e *element, parent, namespace string) *element {
 	out.children = s.list(children)
 	switch {
 	case inner != "" && e.children == nil:
-		out.add(nest(inner, &element{currency: e.currency, text: e.text}))
-		out.currency, out.text = "", ""
-	case parent == "OrgnlTxRef" && slices.Contains(parties, e.name.Local) && out.child("Pty") == nil && out.child("Agt") == nil:
+		out.add(nest(inner, &element{marks: inCurrency(e.currency()), text: e.text}))
+		out.marks, out.text = marked(marks{namespace: out.space(), other: out.attribute()}), ""
+	case parent == "OrgnlTxRef" && slices.Contains(parties, e.name) && out.child("Pty") == nil && out.child("Agt") == nil:
 		out.children = []*element{nest("Pty", &element{children: out.children})}
 	case place == [2]string{"CtctDtls", "Othr"} && e.children == nil && len(strings.TrimSpace(e.text)) > 0:
 		out.text, out.children = "", []*element{leaf("ChanlTp", "OTHR"), leaf("Id", e.text)}
-	case e.name.Local == "RltdRmtInf":
+	case e.name == "RltdRmtInf":
 		out.add(located(out.take("Mtd", "ElctrncAdr", "PstlAdr")))
 	}
 	return out

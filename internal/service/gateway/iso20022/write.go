@@ -36,13 +36,13 @@ func nest(path string, e *element) *element {
 	if nested {
 		e = &element{children: []*element{nest(rest, e)}}
 	}
-	e.name.Local = outer
+	e.name = outer
 	return e
 }
 
 func (a amount) element(name string) *element {
 	e := leaf(name, a.Value)
-	e.currency = a.Currency
+	e.marks = inCurrency(a.Currency)
 	return e
 }
 
@@ -78,9 +78,9 @@ func asWritten(text string) string {
 
 func (e *element) appendXML(out []byte, depth int) []byte {
 	indent := strings.Repeat(" ", 2*depth)
-	out = append(append(append(out, indent...), '<'), e.name.Local...)
-	if e.currency != "" {
-		out = strconv.AppendQuote(append(out, " Ccy="...), e.currency)
+	out = append(append(append(out, indent...), '<'), e.name...)
+	if e.currency() != "" {
+		out = strconv.AppendQuote(append(out, " Ccy="...), e.currency())
 	}
 	out = appendEscaped(append(out, '>'), e.text)
 	if len(e.children) > 0 {
@@ -90,7 +90,7 @@ func (e *element) appendXML(out []byte, depth int) []byte {
 		}
 		out = append(out, indent...)
 	}
-	return append(append(append(out, "</"...), e.name.Local...), ">\n"...)
+	return append(append(append(out, "</"...), e.name...), ">\n"...)
 }
 
 func appendEscaped(out []byte, text string) []byte {
