@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -29,6 +28,8 @@ const (
 	maxMessages = 8192
 	// maxUnsettled keeps one payer's messages within what a gateway holds for a token.
 	maxUnsettled = 100_000
+	// statusBytes is a little more than a report takes for each payment.
+	statusBytes = 400
 	// messageTimeout is longer than a gateway keeps any request.
 	messageTimeout = time.Minute
 )
@@ -172,11 +173,13 @@ func (b *bank) pay(payments []instantPayment) {
 	}
 }
 
+var ledgersRefusals = map[string]ledger.Outcome{"AM04": ledger.InsufficientFunds, "AC01": ledger.UnknownAccount}
+
 // resultOf gives an accepted payment the outcome of its hold. One that the network has failed to carry, such as one that has
 // lapsed, counts as unanswered: its rejection is true, but it is no payment.
 func (b *bank) resultOf(s *status) client.Result {
 	r := client.Result{Key: s.uetr, Status: client.Committed, Position: s.position, Committee: unknownCommittee}
-	outcome, ofTheLedger := map[string]ledger.Outcome{"AM04": ledger.InsufficientFunds, "AC01": ledger.UnknownAccount}[s.reason]
+	outcome, ofTheLedger := ledgersRefusals[s.reason]
 	switch {
 	case s.is("ACSC", ""):
 		r.Outcome = ledger.Held
@@ -193,8 +196,8 @@ func (b *bank) resultOf(s *status) client.Result {
 
 // fetch takes a share of the processor's messages, until the run ends. Each payment must come once, and as it was sent.
 func (b *bank) fetch(cursor string) {
-	for {
-		page, header, answered := b.call(http.MethodGet, "?limit=1000&cursor="+cursor, nil)
+	for room := new(bytes.Buffer); ; {
+		page, header, answered := b.call(http.MethodGet, "?limit=1000&cursor="+cursor, nil, room)
 		if !answered {
 			return
 		}
@@ -253,7 +256,7 @@ func (b *bank) accept(payments []status) {
 
 // send returns a status for each of a message's transactions, unless it is refused or the run ends.
 func (b *bank) send(message []byte, count int) (statuses []status, answered bool) {
-	report, _, answered := b.call(http.MethodPost, "", message)
+	report, _, answered := b.call(http.MethodPost, "", message, bytes.NewBuffer(make([]byte, 0, bytes.MinRead+(count+1)*statusBytes)))
 	if statuses = statusesIn(report); answered && len(statuses) != count {
 		b.testimony.note(true, "a message of %d transactions got %d statuses", count, len(statuses))
 		return nil, false
@@ -262,10 +265,10 @@ func (b *bank) send(message []byte, count int) (statuses []status, answered bool
 }
 
 // call repeats a request until it is answered, refused for good, or the run ends.
-func (b *bank) call(method, query string, message []byte) (body []byte, _ http.Header, answered bool) {
+func (b *bank) call(method, query string, message []byte, into *bytes.Buffer) (body []byte, _ http.Header, answered bool) {
 	for b.ctx.Err() == nil {
 		pause := retryPause
-		switch code, header, body, err := b.try(method, query, message); {
+		switch code, header, body, err := b.try(method, query, message, into); {
 		case err != nil:
 		case code == http.StatusOK || code == http.StatusNoContent:
 			return body, header, true
@@ -281,7 +284,8 @@ func (b *bank) call(method, query string, message []byte) (body []byte, _ http.H
 	return nil, nil, false
 }
 
-func (b *bank) try(method, query string, message []byte) (code int, _ http.Header, body []byte, _ error) {
+func (b *bank) try(method, query string, message []byte, into *bytes.Buffer) (code int, _ http.Header, body []byte, _ error) {
+	into.Reset()
 	request, err := http.NewRequestWithContext(b.ctx, method, b.url+messagesPath+query, bytes.NewReader(message))
 	if err != nil {
 		return 0, nil, nil, err
@@ -292,6 +296,6 @@ func (b *bank) try(method, query string, message []byte) (code int, _ http.Heade
 		return 0, nil, nil, err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return response.StatusCode, response.Header, body, err
+	_, err = into.ReadFrom(response.Body)
+	return response.StatusCode, response.Header, into.Bytes(), err
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -133,6 +134,16 @@ func (s *Share) Await(ctx context.Context, what Resource, n int64) *api.Problem 
 		}
 	}
 	return s.draw(what, n)
+}
+
+// awaitUntil is Await with a deadline, which needs no timer if there is room.
+func (s *Share) awaitUntil(ctx context.Context, deadline time.Time, what Resource, n int64) *api.Problem {
+	if s.room[what].TryAcquire(n) {
+		return s.draw(what, n)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return s.Await(ctx, what, n)
 }
 
 // draw takes from the pool what the token has room for.

@@ -36,10 +36,8 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 	if r.ContentLength > api.MaxBody {
 		return value, call.TooLarge()
 	}
-	turn, cancel := context.WithTimeout(ctx, call.ReadTimeout/2)
-	defer cancel()
-	who, s := callerOf(r), stayOf(ctx)
-	if p := who.Await(turn, Uploads, 1); p != nil {
+	who, s, last := callerOf(r), stayOf(ctx), came.Add(call.ReadTimeout/2)
+	if p := who.awaitUntil(ctx, last, Uploads, 1); p != nil {
 		return value, p
 	}
 	s.hold(Uploads)
@@ -47,7 +45,7 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 	defer who.GiveBack(Uploads, 1)
 	body := &chargedBody{Reader: http.MaxBytesReader(nil, r.Body, api.MaxBody), who: who.Share}
 	if size := r.ContentLength; size > smallBody {
-		if p := who.Await(turn, BodyBytes, size); p != nil {
+		if p := who.awaitUntil(ctx, last, BodyBytes, size); p != nil {
 			return value, p
 		}
 		body.taken = size
@@ -75,7 +73,7 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 	if err != nil { // parse words that
 		whole = io.MultiReader(whole, failedBody{err})
 	}
-	done, p := who.awaitDecoder(turn, came, size)
+	done, p := who.awaitDecoder(ctx, came, size)
 	if p != nil {
 		return value, p
 	}

@@ -86,6 +86,9 @@ func (ws *watches) tell(v *view) {
 	for i := 0; v.proved && i < len(ws.ended); i++ {
 		end := &ws.ended[i]
 		for _, w := range ws.byHold[end.Hold.Position] {
+			if w.ends == nil { // the holds of one message mostly end together
+				w.ends = make([]Event, 0, min(len(w.holds), len(ws.ended)-i))
+			}
 			w.ends = append(w.ends, *end)
 			w.wake()
 		}

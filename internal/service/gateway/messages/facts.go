@@ -47,8 +47,7 @@ func (x *exchange) lookUp(ctx context.Context, indexes []int, told records) erro
 	if len(indexes) == 0 {
 		return nil
 	}
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, _ := x.overtime(ctx)
 	n, err := x.naming(overtime)
 	if err != nil {
 		return err

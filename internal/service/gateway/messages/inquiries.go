@@ -13,8 +13,7 @@ import (
 
 // inquire gives the status that each payment has now. It submits nothing, and does not wait for a hold to end.
 func (x *exchange) inquire(ctx context.Context) error {
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, _ := x.overtime(ctx)
 	look := func(i int) {
 		o := &x.transactions[i].Original
 		switch payment, err := x.findEither(overtime, o); {

@@ -1,6 +1,7 @@
 package messages
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -122,8 +123,11 @@ func (s *Service) parse(ctx context.Context, who *admission.Share, data []byte, 
 	return message, nil
 }
 
-func readMessage(body io.Reader) ([]byte, *api.Problem) {
-	data, err := io.ReadAll(io.LimitReader(body, iso20022.MaxBytes+1))
+// readMessage takes the length that the request has stated, which is negative if it is not known.
+func readMessage(body io.Reader, length int64) ([]byte, *api.Problem) {
+	text := bytes.NewBuffer(make([]byte, 0, min(length, iso20022.MaxBytes)+1+bytes.MinRead))
+	_, err := text.ReadFrom(io.LimitReader(body, iso20022.MaxBytes+1))
+	data := text.Bytes()
 	if len(data) > iso20022.MaxBytes {
 		return nil, api.Problemf(api.TooLarge, "a message has at most %d bytes; split it", iso20022.MaxBytes)
 	}
@@ -135,7 +139,7 @@ func readMessage(body io.Reader) ([]byte, *api.Problem) {
 
 // SubmitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnswer, error) {
-	data, p := admission.Receive(ctx, &in.Upload, readMessage)
+	data, p := admission.Receive(ctx, &in.Upload, func(body io.Reader) ([]byte, *api.Problem) { return readMessage(body, in.Request.ContentLength) })
 	if p != nil {
 		return nil, p
 	}

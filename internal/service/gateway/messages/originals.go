@@ -168,8 +168,7 @@ func (x *exchange) awaitEnds(ctx context.Context, except ...int) {
 
 // lookForEnds takes from some transactions those whose holds have ended, and reports whether every search has succeeded.
 func (x *exchange) lookForEnds(ctx context.Context, waiting map[uint64][]int) (searched bool) {
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, _ := x.overtime(ctx)
 	searched = true
 	for i := range x.open {
 		hold := x.statuses[i].Position

@@ -22,8 +22,7 @@ func (x *exchange) settle(ctx context.Context, logSound func(context.Context, []
 	if err := logSound(ctx, x.submittable(ctx, sound)); err != nil {
 		return err
 	}
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, _ := x.overtime(ctx)
 	rest := slices.DeleteFunc(slices.Clone(x.placed), func(i int) bool { return x.facts[i].taken.Position != 0 })
 	_ = x.lookUp(ctx, rest, nil) // or the log itself tells
 	if x.refused && len(x.needing(submitRejection)) > 0 && x.caughtUp() == nil {
@@ -74,8 +73,7 @@ func (x *exchange) isInLog() bool {
 
 // logAll logs some sound transactions at once.
 func (x *exchange) logAll(ctx context.Context, sound []int) error {
-	overtime, deadline, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, deadline := x.overtime(ctx)
 	return x.log(ctx, sound, func(entries []ledger.Entry) ([]client.Result, error) {
 		return x.payments.CommitBy(overtime, deadline, entries)
 	})
@@ -107,8 +105,7 @@ const renameAfter = 20 * time.Millisecond
 // log commits what is due for some transactions, and notes what the log says. One is named again if its era ends first. There is an
 // error only if nothing has been submitted.
 func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.Entry) ([]client.Result, error)) error {
-	overtime, _, cancel := x.Overtime(ctx)
-	defer cancel()
+	overtime, _ := x.overtime(ctx)
 	protocol := x.Client.Progress().Protocol
 	indexes, err := x.withoutOldCopies(overtime, protocol, indexes)
 	if len(indexes) == 0 {

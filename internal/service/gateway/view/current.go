@@ -81,20 +81,28 @@ func (v *View) CheckInTime(due int64) *api.Problem {
 // While is WhileCurrent for any check.
 func While(ctx context.Context, check func() *api.Problem) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(RecheckEvery):
-			}
-			if p := check(); p != nil {
-				cancel(p)
-			}
+	var checking sync.Mutex // so that no check outlasts the call
+	var timer *time.Timer
+	checking.Lock()
+	defer checking.Unlock()
+	timer = time.AfterFunc(RecheckEvery, func() { // few calls last so long, and the others need no goroutine
+		checking.Lock()
+		defer checking.Unlock()
+		if ctx.Err() != nil {
+			return
+		}
+		if p := check(); p != nil {
+			cancel(p)
+		} else {
+			timer.Reset(RecheckEvery)
 		}
 	})
-	return ctx, func() { cancel(nil); watcher.Wait() }
+	return ctx, func() {
+		cancel(nil)
+		checking.Lock()
+		defer checking.Unlock()
+		timer.Stop()
+	}
 }
 
 // AwaitPeriod returns once the history can speak for the time before end, which is zero for no end. It must have all of
