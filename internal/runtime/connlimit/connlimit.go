@@ -19,6 +19,7 @@ type List struct {
 	mu     sync.Mutex
 	order  list.List // of stranger, the quietest first
 	places map[net.Conn]*list.Element
+	rush   patience
 }
 
 type stranger struct {
@@ -27,7 +28,9 @@ type stranger struct {
 }
 
 // New returns a list that keeps at most limit connections open.
-func New(limit int) *List { return &List{limit: limit, places: map[net.Conn]*list.Element{}} }
+func New(limit int) *List {
+	return &List{limit: limit, places: map[net.Conn]*list.Element{}, rush: newPatience()}
+}
 
 // Note is for http.Server.ConnState.
 func (l *List) Note(c net.Conn, state http.ConnState) {
@@ -48,22 +51,13 @@ func (l *List) Note(c net.Conn, state http.ConnState) {
 	}
 }
 
-// AwaitRoom returns once one more connection would close none that has been open for less than grace.
-func (l *List) AwaitRoom(grace time.Duration) {
-	crowded := func() bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return len(l.places) >= max(l.limit, 1) && time.Since(l.order.Front().Value.(stranger).came) < grace
-	}
-	for crowded() {
-		time.Sleep(time.Millisecond)
-	}
-}
-
 // Excuse takes a connection off the list for good, since it has shown a credential.
 func (l *List) Excuse(c net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.places[c] != nil {
+		l.rush.reward()
+	}
 	l.remove(c)
 }
 

@@ -28,9 +28,9 @@ const (
 	maxConnections = 1 << 16 // or fewer, by the limit on descriptors
 	maxStrangers   = 4096    // connections that have shown no token; beyond this one, the quietest is closed
 
-	// A gateway that starts gets all of its callers' connections at once, and they are strangers until they are read. So for rushLasts
-	// each gets rushGrace to show a token, and later ones wait to be accepted. After that a stranger could use it to keep callers waiting.
-	rushLasts, rushGrace = 10 * time.Second, 2 * time.Second
+	// A gateway that starts or takes over gets all of its callers' connections at once, and they are strangers until they are read. So
+	// each gets rushGrace to show a token, and later ones wait to be accepted.
+	rushGrace = 2 * time.Second
 )
 
 // ConnectionLimit leaves descriptors for the data folder, the token file and the validators.
@@ -64,7 +64,6 @@ type Gate struct {
 	strangers   *connlimit.List
 	handshakes  *connlimit.Handshakes
 	findHold    HoldFinder
-	opened      time.Time
 	noteBehind  func(*api.Problem) *api.Problem
 	authorities *certificate.Authorities // nil unless callers need certificates
 
@@ -77,7 +76,7 @@ type Gate struct {
 func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Problem) *Gate {
 	strangers := min(maxStrangers, limit/4)
 	return &Gate{
-		tokens: set, strangers: connlimit.New(strangers), handshakes: connlimit.NewHandshakes(), noteBehind: noteBehind, opened: time.Now(),
+		tokens: set, strangers: connlimit.New(strangers), handshakes: connlimit.NewHandshakes(), noteBehind: noteBehind,
 		// One place stays empty, since a stranger's connection is closed only once another has been accepted.
 		pool:    NewPool(defaultLimits(limit - strangers - 1)),
 		byToken: map[[sha256.Size]byte]*caller{}, visits: map[net.Conn]*visit{},
@@ -86,7 +85,7 @@ func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Prob
 
 // Note is for http.Server.ConnState.
 func (g *Gate) Note(c net.Conn, state http.ConnState) {
-	if state == http.StateNew && time.Since(g.opened) < rushLasts {
+	if state == http.StateNew {
 		g.strangers.AwaitRoom(rushGrace)
 	}
 	g.mu.Lock()
