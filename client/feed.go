@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
@@ -137,26 +138,17 @@ func (f *feeder) deliver(s stretch) {
 
 // judge notes which of others' transfers are no true returns. It returns false if the client has stopped.
 func (f *feeder) judge(news *News) bool {
-	var claims []ledger.Logged
-	var unknown []uint64 // the payments that validators must be asked for
-	history := f.options.History
+	var claims []*ledger.Logged
 	news.Update.EachWithCredits(func(l *ledger.Logged) {
-		if l.Returns == 0 || l.Processor == f.options.Processor {
-			return
-		}
-		if claims = append(claims, *l); l.Outcome == ledger.Posted && (history == nil || l.Returns <= history.Floor()) {
-			unknown = append(unknown, l.Returns)
+		if l.Returns != 0 && l.Processor != f.options.Processor {
+			claims = append(claims, new(*l))
 		}
 	})
 	return len(claims) == 0 || f.persist(func() error {
 		for ; len(claims) > 0; claims = claims[1:] {
-			l := &claims[0]
-			if len(unknown) > 0 && unknown[0] == l.Returns {
-				unknown = unknown[1:]
-				f.fetchAhead(l.Returns, unknown)
-			}
-			isReturn, err := f.IsReturn(f.running, l)
-			if errors.Is(err, ErrGone) {
+			l := claims[0]
+			isReturn, err := f.ScreenReturn(f.running, l, slices.Values(claims[1:]))
+			if errors.Is(err, ErrGone) || errors.Is(err, ErrUnchecked) {
 				news.Unchecked = append(news.Unchecked, *l)
 			} else if err != nil {
 				return err

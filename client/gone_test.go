@@ -13,8 +13,8 @@ import (
 
 const falseReturns, eachRoundTrip = 1000, 100 * time.Millisecond
 
-// judgeFalseReturns names a payment in each of many blocks, for which validators have only an error.
-func judgeFalseReturns(t *testing.T, answer, want error) (questions int) {
+// clientWithOldBlocks has validators that give only an error for each, and tells how often they have been asked.
+func clientWithOldBlocks(t *testing.T, answer error) (_ *Client, questions <-chan int) {
 	c := idleClient(t)
 	c.inputs, c.progress.Position = make(chan func(*loop), 2*fetchesAtOnce), 2*falseReturns
 	l, asked := newLoop(c, writer.Config{Founding: c.Roster(), Index: newMemoryIndex()}), make(chan int)
@@ -35,6 +35,12 @@ func judgeFalseReturns(t *testing.T, answer, want error) (questions int) {
 			}
 		}
 	}()
+	return c, asked
+}
+
+// judgeFalseReturns names a payment in each of many blocks, for which validators have only an error.
+func judgeFalseReturns(t *testing.T, answer, want error) (questions int) {
+	c, asked := clientWithOldBlocks(t, answer)
 	payments := make([]uint64, falseReturns)
 	for i := range payments {
 		payments[i] = uint64(i + 1)

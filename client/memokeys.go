@@ -34,12 +34,12 @@ type heldKeys struct {
 // be derived, the rest come with the error, and are fit only for reading.
 func (c *Client) OwnMemoKeys() ([]*keys.MemoPrivate, error) {
 	c.mu.Lock()
-	signers, changes := c.signers, c.memoChanges
+	signers, index := c.signers, c.indexMemoKeys()
 	c.mu.Unlock()
 	held := &c.held
 	held.Lock()
 	defer held.Unlock()
-	for ; held.derived < len(signers) && (len(held.keys) == 0 || len(changes) > 0); held.derived++ {
+	for ; held.derived < len(signers) && (len(held.keys) == 0 || len(index.changes) > 0); held.derived++ {
 		more, err := keys.MemoKeysOf(signers[held.derived])
 		if err != nil {
 			return slices.Clone(held.keys), fmt.Errorf("deriving the memo key: %w", err)
@@ -51,8 +51,8 @@ func (c *Client) OwnMemoKeys() ([]*keys.MemoPrivate, error) {
 		}
 	}
 	own := slices.Clone(held.keys)
-	if logged := changes.Of(c.options.Processor); len(logged) > 0 {
-		present := max(indexOfKey(own, logged[0]), 0)
+	if logged := index.places[c.options.Processor]; len(logged) > 0 {
+		present := max(indexOfKey(own, index.changes[logged[len(logged)-1]].Key), 0)
 		own[0], own[present] = own[present], own[0]
 	}
 	return own, nil
@@ -65,9 +65,35 @@ func indexOfKey(among []*keys.MemoPrivate, public keys.MemoPublic) int {
 // MemoKeys returns the memo keys that a processor is known to have had, from the last one back. An unknown processor has none.
 func (c *Client) MemoKeys(p ledger.ProcessorID) []keys.MemoPublic {
 	c.mu.Lock()
-	changes := c.memoChanges
+	index := c.indexMemoKeys()
 	c.mu.Unlock()
-	return append(changes.Of(p), c.Roster().MemoKeys(p)...)
+	return append(index.keysAt(index.places[p]), c.Roster().MemoKeys(p)...)
+}
+
+// memoIndex has the places of each processor's changes, so that one's many keys cost nothing for another's memos. It never changes.
+type memoIndex struct {
+	changes ledger.MemoChanges
+	places  map[ledger.ProcessorID][]int
+}
+
+// indexMemoKeys needs mu.
+func (c *Client) indexMemoKeys() *memoIndex {
+	changes := c.memoChanges
+	if x := c.memoIndex; x == nil || len(x.changes) != len(changes) || len(changes) > 0 && &x.changes[0] != &changes[0] {
+		c.memoIndex = &memoIndex{changes, map[ledger.ProcessorID][]int{}}
+		for i, change := range changes {
+			c.memoIndex.places[change.Processor] = append(c.memoIndex.places[change.Processor], i)
+		}
+	}
+	return c.memoIndex
+}
+
+// keysAt returns the keys at some places, from the last one back.
+func (x *memoIndex) keysAt(places []int) (given []keys.MemoPublic) {
+	for _, i := range slices.Backward(places) {
+		given = append(given, x.changes[i].Key)
+	}
+	return given
 }
 
 // memoCount says that so many changes of memo keys had been logged by a position.
@@ -89,20 +115,21 @@ type memoHistory interface {
 // and a memo that cannot be read costs a key agreement for each that is tried.
 func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPublic {
 	c.mu.Lock()
-	changes, counts := c.memoChanges, c.memoCounts
+	index, counts := c.indexMemoKeys(), c.memoCounts
 	c.mu.Unlock()
+	changes, places := index.changes, index.places[p]
 	before, through := 0, len(changes)
 	if i := sort.Search(len(counts), func(i int) bool { return counts[i].position >= position }); i > 0 {
 		before = min(counts[i-1].changes, len(changes))
 	}
-	if h, knows := c.options.History.(memoHistory); knows && len(changes) > formerMemoKeys {
+	if h, knows := c.options.History.(memoHistory); knows && len(places) > formerMemoKeys {
 		before, through = max(before, min(h.MemoChangesBefore(position), through)), min(h.MemoChangesThrough(position), through)
 	}
-	late := max(len(changes[max(before, through):].Of(p))-formerMemoKeys, 0)
-	if former := changes[:before].Of(p); len(former) > formerMemoKeys {
-		return append(changes[before:].Of(p)[late:], former[:formerMemoKeys]...)
+	places = places[:min(sort.SearchInts(places, max(before, through))+formerMemoKeys, len(places))]
+	if former := sort.SearchInts(places, before); former > formerMemoKeys {
+		return index.keysAt(places[former-formerMemoKeys:])
 	}
-	return append(changes.Of(p)[late:], c.Roster().MemoKeys(p)...)
+	return append(index.keysAt(places), c.Roster().MemoKeys(p)...)
 }
 
 // countMemoKeys notes how many changes the present has. It needs mu.

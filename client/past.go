@@ -133,6 +133,12 @@ func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) 
 	return entry, false
 }
 
+// knowsEntry reports whether EntryAt would ask no validator about a position.
+func (c *Client) knowsEntry(position uint64) bool {
+	_, found := c.EntryAtHand(position)
+	return found || c.past.foreign.has(position)
+}
+
 // EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt, but for
 // ErrSendersReceipt. If it must
 // ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 112 MiB of such entries.

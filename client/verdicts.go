@@ -50,13 +50,27 @@ type returned struct {
 // What Options.History lacks is read from validators, back to the payment. That reading goes on where it was if ctx ends and the
 // call is repeated. With any error, ErrUnavailable too, there is no verdict. Since it may wait, do not call it from the feed.
 func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
-	if l.Returns == 0 || l.Returns >= l.Position || l.Outcome != ledger.Posted {
+	return c.judge(ctx, l, true)
+}
+
+func mayBeReturn(l *ledger.Logged) bool {
+	return l.Returns != 0 && l.Returns < l.Position && l.Outcome == ledger.Posted
+}
+
+// historyFloor returns the position after which Options.History has everything.
+func (c *Client) historyFloor() uint64 {
+	if c.options.History == nil {
+		return math.MaxUint64
+	}
+	return c.options.History.Floor()
+}
+
+// judge is IsReturn. Unless it may read old blocks, it gives ErrUnchecked where it would have to.
+func (c *Client) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (bool, error) {
+	if !mayBeReturn(l) {
 		return false, nil
 	}
-	floor := uint64(math.MaxUint64)
-	if c.options.History != nil {
-		floor = c.options.History.Floor()
-	}
+	floor := c.historyFloor()
 	r := c.verdicts.of(l.Returns, floor)
 	for {
 		c.verdicts.mu.Lock()
@@ -64,13 +78,13 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 		c.verdicts.mu.Unlock()
 		var err error
 		switch {
-		case known.through >= l.Position:
+		case known.decides(l):
 			_, found := slices.BinarySearch(known.positions, l.Position)
 			return found, nil
-		case known.through != 0 && !known.payment.admits(&l.Entry, 0):
-			return false, nil
 		case c.verdicts.isGone(l.Returns):
 			return false, fmt.Errorf("%w: the log since position %d", ErrGone, l.Returns)
+		case !mayRead && (known.through == 0 && !c.knowsEntry(l.Returns) || known.through != 0 && known.through < floor):
+			return false, ErrUnchecked
 		case ctx.Err() != nil:
 			err = ctx.Err()
 		case known.through == 0:
@@ -85,6 +99,19 @@ func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 			return false, err
 		}
 	}
+}
+
+// decides reports whether an entry that names the payment has its verdict.
+func (r *returned) decides(l *ledger.Logged) bool {
+	return r.through >= l.Position || r.through != 0 && !r.payment.admits(&l.Entry, 0)
+}
+
+// has reports whether an entry has been judged.
+func (v *verdicts) has(l *ledger.Logged) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r := v.byPayment[l.Returns]
+	return r != nil && r.decides(l)
 }
 
 // of is told the position after which the history has everything.

@@ -136,7 +136,7 @@ func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, keepAlive)
 	defer cancel()
 	if positions[0] == 0 {
-		_, err := s.CheckReturn(ctx, &events[0])
+		_, err := s.CheckReturn(ctx, &events[0], nil)
 		return err
 	}
 	_, err := s.FetchHold(ctx, positions)
@@ -160,17 +160,16 @@ func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []
 func (s *Service) show(ctx context.Context, events []history.Event, visit func(*api.Event) error) (unsent []history.Event, err error) {
 	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
 	defer cancel()
-	payments := make([]uint64, len(events))
-	for i := range events {
-		payments[i] = events[i].Returns
-	}
+	var later []history.Event
+	next := view.EventsIn(&later, func(e *history.Event) *history.Event { return e })
 	var event api.Event
 	for i := range events {
 		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
 		if !found {
 			return events[i:], err
 		}
-		unchecked, err := s.CheckReturn(brief, &events[i], payments[i+1:]...)
+		later = events[i+1:]
+		unchecked, err := s.CheckReturn(brief, &events[i], next)
 		if err != nil && brief.Err() != nil {
 			return events[i:], nil
 		} else if err != nil {

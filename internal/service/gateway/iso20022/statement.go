@@ -84,7 +84,7 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 	if p.Returns != 0 {
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
 	} else if line.Unchecked != 0 {
-		kind, note = "unchecked", "Its sender says that it returns the payment at position "+strconv.FormatUint(line.Unchecked, 10)+", which every validator has pruned"
+		kind, note = "unchecked", "Its sender says that it returns the payment at position "+strconv.FormatUint(line.Unchecked, 10)+", which this gateway could not check"
 	} else if line.Incomplete {
 		note = "The identifiers and details of this payment are older than the gateway's horizon, and no validator gives them"
 	}

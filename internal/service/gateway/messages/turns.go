@@ -219,3 +219,10 @@ func (c *cursor) putBack(rest []history.Event, inTurn bool) {
 		c.queues = slices.Insert(c.queues, 0, queue{e.Processor, e.Position - 1})
 	}
 }
+
+// endTurn takes the first payer's messages out of the end of the cursor's last page, and queues them behind all other payers.
+func (c *cursor) endTurn(rest []history.Event) (others []history.Event) {
+	last := queue{rest[0].Processor, rest[0].Position - 1}
+	c.queues = append(slices.DeleteFunc(c.queues, func(q queue) bool { return q.payer == last.payer }), last)
+	return slices.DeleteFunc(rest, func(e history.Event) bool { return e.Processor == last.payer })
+}

@@ -61,7 +61,7 @@ func (s *Service) LookUp(ctx context.Context, in *keyInput) (*call.Answer[api.Lo
 		overtime, _, cancel := s.Overtime(ctx)
 		defer cancel()
 		if known = s.History.Await(overtime, result.Position) == nil; known {
-			unchecked, err := s.CheckReturn(overtime, &logged)
+			unchecked, err := s.CheckReturnFully(overtime, &logged)
 			entry, known = logged.Entry, err == nil && unchecked == 0
 		}
 	}

@@ -138,7 +138,7 @@ func (s *Service) paymentsOf(ctx context.Context, e *history.Event) ([]api.Payme
 }
 
 func (s *Service) show(ctx context.Context, e, hold *history.Event) (api.Event, error) {
-	unchecked, err := s.CheckReturn(ctx, e)
+	unchecked, err := s.CheckReturn(ctx, e, nil)
 	return s.EventOf(e, &view.Earlier{Hold: *hold, Unchecked: unchecked}), err
 }
 

@@ -63,13 +63,16 @@ func (v *View) forgottenOf(positions []uint64) (old []uint64) {
 // EarlierOf checks the returns among some lines, and finds the hold that each needs. If one takes too long, it returns those before it, and the
 // page must end there. Only a page that would get nowhere is an error.
 func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*history.Event) uint64) ([]Earlier, error) {
-	holds, payments, earlier := make([]uint64, len(lines)), make([]uint64, len(lines)), make([]Earlier, len(lines))
+	holds, earlier := make([]uint64, len(lines)), make([]Earlier, len(lines))
 	for i := range lines {
-		holds[i], payments[i] = needs(&lines[i].Event), lines[i].Returns
+		holds[i] = needs(&lines[i].Event)
 	}
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
+	var later []history.Line
+	next := EventsIn(&later, func(l *history.Line) *history.Event { return &l.Event })
 	for i, position := range holds {
+		later = lines[i+1:]
 		hold, found, err := v.HoldAtHand(position)
 		if err != nil {
 			return nil, err
@@ -78,10 +81,10 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 			hold, err = v.FetchHold(ctx, holds[i:])
 		}
 		if err == nil {
-			earlier[i].Unchecked, err = v.CheckReturn(overtime, &lines[i].Event, payments[i+1:]...)
+			earlier[i].Unchecked, err = v.CheckReturn(overtime, &lines[i].Event, next)
 		}
 		if err == nil {
-			_, err = v.CheckReturn(overtime, &hold)
+			_, err = v.CheckReturn(overtime, &hold, nil)
 		}
 		if err != nil && i > 0 {
 			return earlier[:i], nil

@@ -3,18 +3,27 @@ package view
 import (
 	"context"
 	"errors"
+	"iter"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// CheckReturn clears an event's field Returns unless it is a true return, by client.IsReturn. Every event passes here before
-// it is shown. While validators cannot be asked there is no verdict, but an error. If all have pruned the payment there never
-// will be one: its position is then returned, and the event must be shown with that doubt.
+// CheckReturn clears an event's field Returns unless it is a true return, by client.ScreenReturn. Every event passes here before
+// it is shown. While validators cannot be asked there is no verdict, but an error. If all have pruned the payment, or the sender has
+// spent its allowance of false returns, there is none either: the position is then returned, and the event must be shown with that doubt.
 //
-// Next are the fields Returns of the events that follow. It also waits for the keys of the event's memo, which a gateway that has just started may lack.
-func (v *View) CheckReturn(ctx context.Context, e *history.Event, next ...uint64) (unchecked uint64, err error) {
+// Next has the events that follow, or is nil. It also waits for the keys of the event's memo, which a gateway that has just started may lack.
+func (v *View) CheckReturn(ctx context.Context, e *history.Event, next iter.Seq[*history.Event]) (unchecked uint64, err error) {
+	return v.checkReturn(ctx, e, func() (bool, error) { return v.Client.ScreenReturn(ctx, e, next) })
+}
+
+// CheckReturnFully is CheckReturn whatever the sender has spent, for a form that cannot show a doubt.
+func (v *View) CheckReturnFully(ctx context.Context, e *history.Event) (unchecked uint64, err error) {
+	return v.checkReturn(ctx, e, func() (bool, error) { return v.Client.IsReturn(ctx, e) })
+}
+
+func (v *View) checkReturn(ctx context.Context, e *history.Event, judge func() (bool, error)) (unchecked uint64, err error) {
 	if e.Memo != "" {
 		if err := v.Client.AwaitMemoKeys(ctx, e.Position); err != nil {
 			return 0, err
@@ -23,13 +32,8 @@ func (v *View) CheckReturn(ctx context.Context, e *history.Event, next ...uint64
 	if e.Returns == 0 {
 		return 0, nil
 	}
-	if len(next) > 0 && e.Outcome == ledger.Posted && e.Returns <= v.History.Floor() {
-		atOnce, cancel := context.WithCancel(ctx)
-		cancel()
-		_, _ = v.Client.EntryAt(atOnce, e.Returns, v.forgottenOf(next)...) // this only begins to read them, side by side
-	}
-	isReturn, err := v.Client.IsReturn(ctx, e)
-	if errors.Is(err, client.ErrGone) {
+	isReturn, err := judge()
+	if errors.Is(err, client.ErrGone) || errors.Is(err, client.ErrUnchecked) {
 		unchecked = e.Returns
 	} else if err != nil {
 		return 0, err
@@ -38,4 +42,15 @@ func (v *View) CheckReturn(ctx context.Context, e *history.Event, next ...uint64
 		e.Returns = 0
 	}
 	return unchecked, nil
+}
+
+// EventsIn yields the event of each item that a list has at the time, for CheckReturn. So a loop needs only one.
+func EventsIn[T any](list *[]T, event func(*T) *history.Event) iter.Seq[*history.Event] {
+	return func(yield func(*history.Event) bool) {
+		for i := range *list {
+			if !yield(event(&(*list)[i])) {
+				return
+			}
+		}
+	}
 }

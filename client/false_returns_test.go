@@ -1,0 +1,72 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// These validators do not prove the block that was asked for, so a fetch is followed by the caller's own question.
+const questionsEach = 2
+
+func falseReturn(sender ledger.ProcessorID, payment uint64) *ledger.Logged {
+	return &ledger.Logged{Processor: sender, Position: 2 * falseReturns, Entry: ledger.Entry{Returns: payment}}
+}
+
+func TestASendersFalseReturnsHaveOnlySoManyBlocksRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, asked := clientWithOldBlocks(t, ErrForeignEntry)
+		var entries []*ledger.Logged
+		for payment := range uint64(falseReturns) {
+			entries = append(entries, falseReturn(1, 1+payment))
+		}
+		screen := func(l *ledger.Logged, next []*ledger.Logged) (checked bool) {
+			is, err := c.ScreenReturn(t.Context(), l, slices.Values(next))
+			if is || err != nil && !errors.Is(err, ErrUnchecked) {
+				t.Fatal(is, err)
+			}
+			return err == nil
+		}
+		began := time.Now()
+		for i, l := range entries {
+			screen(l, entries[i+1:])
+		}
+		trips := int(time.Since(began) / eachRoundTrip)
+		time.Sleep(5 * time.Second) // for what is being read ahead
+		before := <-asked
+		if before > fetchesAtOnce+falseAllowance || trips > 2*falseAllowance {
+			t.Errorf("%d false returns cost %d questions, and %d round trips", falseReturns, before, trips)
+		}
+		last := entries[len(entries)-1]
+		if !screen(falseReturn(2, 900), entries) || <-asked > before+questionsEach {
+			t.Error("another sender's was not checked, or had the first one's read with it")
+		}
+		if screen(last, nil) {
+			t.Error("the allowance is not spent")
+		}
+		if time.Sleep(falseEvery); !screen(last, nil) {
+			t.Error("the allowance does not come back")
+		}
+	})
+}
+
+func TestEachSendersReturnsAreJudgedInItsOwnLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, asked := clientWithOldBlocks(t, ErrForeignEntry)
+		for payment := range uint64(100) {
+			if c.PrepareReturn(t.Context(), falseReturn(1, 500+payment), 0) {
+				t.Fatal("it has a verdict without asking")
+			}
+		}
+		if !c.PrepareReturn(t.Context(), falseReturn(2, 900), time.Second) {
+			t.Error("the other sender has no verdict")
+		}
+		if time.Sleep(time.Second); <-asked > 2*questionsEach {
+			t.Errorf("two senders cost %d questions", <-asked)
+		}
+	})
+}
