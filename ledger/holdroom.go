@@ -1,11 +1,26 @@
 package ledger
 
-// MaxHoldsInAll bounds the open holds of the whole network from protocol 6 on, when multiplied by Params.Scale. Sixty full quotas would be
-// fifteen times as many, and would not fit in a validator's memory. Half of the room is set aside in shares, in proportion to
+// From protocol 6 on, the whole network has room for the open holds of quotasInAll of its largest quotas. Sixty full ones
+// would not fit in a validator's memory. Half of the room is set aside in shares, in proportion to
 // the quotas' OpenHolds, and the other half goes to whoever comes first. So quotas that together fit are never cut.
-const MaxHoldsInAll = 1 << 20
+const (
+	quotasInAll = 4
+	// MaxHoldsInAll is the room of a network that was founded with the usual sizes.
+	MaxHoldsInAll = quotasInAll * MaxOpenHolds
+)
 
-func (b *Books) holdsInAll() int { return b.Roster.Genesis.Params.Scale() * MaxHoldsInAll }
+// mostHolds returns the largest OpenHolds that an amendment may give.
+func (g *Genesis) mostHolds() int { return max(g.Params.Scale()*MaxOpenHolds, int(g.Quota.OpenHolds)) }
+
+// checkQuota lets only a network that begins with room for holds, and has large blocks, be founded with larger quotas.
+func (g *Genesis) checkQuota() error {
+	if g.Params.Scale() > 1 && g.Protocol >= Protocol6 {
+		return g.Quota.CheckUpTo(MaxFoundedHolds)
+	}
+	return g.Quota.CheckUnder(g.Params)
+}
+
+func (b *Books) holdsInAll() int { return quotasInAll * b.Roster.Genesis.mostHolds() }
 
 // holdRoom returns a processor's Quota.OpenHolds, cut to what the network has left for it. It is asked as a bundle begins: no entry
 // of that can add to another's holds.

@@ -23,7 +23,7 @@ const gateway = "internal/service/gateway/"
 var layers = [][]string{
 	{"test/check", "cmd", "test/e2e"},
 	{"internal/lab/sim"}, // its cost model sends the benchmark's load
-	{"internal/lab/bench", "internal/lab/memfleet"},
+	{"internal/lab/bench", "internal/lab/fill", "internal/lab/memfleet"},
 	{"internal/lab/devnet"},
 	{"internal/service/console", "internal/service/gateway", "internal/service/founding", "internal/service/payfile", "internal/lab/liar"},
 	{gateway + "server"},

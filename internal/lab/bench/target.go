@@ -31,6 +31,9 @@ type Target struct {
 	// Holds, if it is set before that, makes each sender accept the holds that are payable to its processor, and
 	// answer for a hold only once that has been accepted.
 	Holds bool
+	// AnswerAfter is how long a payee then waits before it accepts.
+	AnswerAfter time.Duration
+
 	// Portable, likewise, makes each sender answer only once it has the transfer's receipt, and verifies a sample of those.
 	Portable bool
 
@@ -87,7 +90,7 @@ func (t *Target) UseLibrary(ctx context.Context, share Share, indexDir string, w
 			}
 			options.Index = index
 		}
-		holds := newHoldSender(p)
+		holds := newHoldSender(p, t.AnswerAfter)
 		if t.Holds {
 			options.RawFeed = true // it reads no returns
 			options.Feed = func(news *client.News) error {
@@ -152,7 +155,7 @@ func (t *Target) UseGateways(ctx context.Context, share Share, warnings io.Write
 		if err := sender.caller.Get(ctx, "/v1/status", &status); err != nil {
 			return err
 		}
-		holds := newHoldSender(p)
+		holds := newHoldSender(p, t.AnswerAfter)
 		holds.Sender, holds.accept, t.Senders[p], t.gateway = sender, sender.accept, holds, sender.caller
 		if t.Portable {
 			holds.proveWith(startProver(ctx, t.outsider, sender.receiptsAt))

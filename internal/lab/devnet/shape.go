@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	presets "github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -36,6 +37,7 @@ type Shape struct {
 	Round            *time.Duration   `placeholder:"50ms" help:"Length of a round. On one machine with few cores for its validators, the default is longer."`
 	Wave             *int64           `placeholder:"4" help:"Committees that have a slot in each round. The default is at most half of them."`
 	CheckpointEpochs *int64           `placeholder:"4" help:"Epochs from one checkpoint to the next."`
+	Preset           *presets.Preset  `placeholder:"usual" help:"The sizes of batches and quotas: usual, or instant for a peak of 200,000 instant payments a second."`
 	BatchBytes       *int64           `placeholder:"BYTES" help:"The largest batch. The default admits about 1.8 million transfers a second. Over 4 MiB, blocks and quotas of open holds are four times as large."`
 	BatchWork        *int64           `placeholder:"BYTES" help:"Each processor's quota of work in a batch. The default admits about 500,000 transfers a second."`
 
@@ -62,6 +64,7 @@ func (s Shape) committees() int64 { return or(s.Committees, 4) }
 func (s Shape) seats() int64      { return s.committees() * or(s.CommitteeSize, 7) }
 func (s Shape) validators() int64 { return s.seats() + or(s.Reserves, 0) }
 
+func (s Shape) preset() presets.Preset     { return or(s.Preset, presets.Usual) }
 func (s Shape) trustPeriod() time.Duration { return or(s.TrustPeriod, ledger.DefaultTrustPeriod) }
 
 // check refuses numbers that would not survive conversion to the types of genesis.
@@ -121,7 +124,10 @@ func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
 		p.BatchBytes = uint32(min(max(int64(p.BatchBytes)*int64(p.Wave) / *s.Wave, 256<<10), ledger.MaxBatchBytes))
 		p.Wave = uint16(*s.Wave)
 	}
-	p.BatchBytes = uint32(or(s.BatchBytes, int64(p.BatchBytes)))
+	p.BatchBytes = uint32(or(s.BatchBytes, int64(s.preset().BatchBytes(p))))
+	if s.preset() == presets.Instant && (p.Scale() == 1 || or(s.Protocol, ledger.LatestProtocol) < ledger.Protocol6) {
+		return p, fmt.Errorf("%w: --preset %s needs protocol 6, and batches of over %d bytes", ErrShape, s.preset(), ledger.MaxBatchBytes)
+	}
 	if err := p.Check(); err != nil {
 		return p, fmt.Errorf("%w: %w", ErrShape, err)
 	}
@@ -130,7 +136,7 @@ func (s Shape) params(defaultRound time.Duration) (ledger.Params, error) {
 
 // quota returns every processor's quota, for a shape that has passed check.
 func (s Shape) quota(p ledger.Params) ledger.Quota {
-	q := ledger.DefaultQuota(p)
+	q := s.preset().Quota(p)
 	q.BatchWork = uint32(or(s.BatchWork, int64(q.BatchWork)))
 	return q
 }
@@ -162,6 +168,7 @@ func (s Shape) Matches(g *ledger.Genesis) error {
 		same("wave", s.Wave, int64(p.Wave)),
 		same("round", s.Round, p.Round),
 		same("checkpoint-epochs", s.CheckpointEpochs, int64(p.CheckpointEpochs)),
+		same("preset", s.Preset, presets.PresetOf(g)),
 		same("batch-bytes", s.BatchBytes, int64(p.BatchBytes)),
 		same("batch-work", s.BatchWork, int64(g.Quota.BatchWork)),
 	)

@@ -36,7 +36,7 @@ func ParseQuota(quota ledger.Quota, bounds string) (ledger.Quota, error) {
 		}
 		given[name] = true
 	}
-	return quota, quota.CheckUnder(ledger.Params{BatchBytes: ledger.WideScale * ledger.MaxBatchBytes}) // the roster has the last word
+	return quota, quota.CheckUpTo(ledger.MaxFoundedHolds) // the roster has the last word
 }
 
 // changeRules adds the changes of quotas and limits, of operators' keys and of the threshold to an amendment.

@@ -25,7 +25,8 @@ type Row struct {
 type Terms struct {
 	Deadline  int64 // with a reference of 32 bytes, unless it is zero
 	HoldUntil int64
-	Instant   bool // the transfer is what a message of ISO 20022 logs, without the time limit and the memo that a gateway adds
+	Memo      ledger.Memo // is logged as it is
+	Instant   bool        // the transfer is what a message of ISO 20022 logs, without the time limit and the memo that a gateway adds
 }
 
 // Entry returns a row's transfer.
@@ -34,6 +35,7 @@ func (t Terms) Entry(r *Row) ledger.Entry {
 	if t.Deadline != 0 {
 		e.Reference = hex.EncodeToString(r.Key[:])
 	}
+	e.Memo, e.RawMemo = t.Memo, t.Memo != ""
 	if t.Instant {
 		const largest = 1e18 - 1 // that the standard can write
 		e.Key, e.Amount = t.Key(r), min(e.Amount, largest)
