@@ -622,3 +622,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
 - [Tomes and menders under faults](coded-history-under-faults.md): four ways to claim a share that was gone, a binding that could fill the disk, and slow repairs on a full machine.
 - [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.
+- [Slow work is charged to the processor that causes it](charging-the-sender.md): turns bounded in time, and an allowance of false returns; what is left of 115, 290, 291 and 297.
+- [A rush of callers pays for its own patience](a-rush-of-callers.md): a standby refuses none of its callers, and strangers cannot keep it waiting.
+- [A preset for a peak of instant payments](a-preset-for-instant-payments.md): the room for holds follows from genesis; validators' memory, measured with every quota full.
+- [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.

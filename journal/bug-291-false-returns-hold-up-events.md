@@ -17,6 +17,8 @@ A fetch now notes that its payment is gone, and after one, fetches wait for no n
 
 **Cost.** Up to about 16 MB of memory.
 
+*A sender now has [an allowance](charging-the-sender.md), so what follows holds only for `IsReturn` and the fetching of messages.*
+
 **Left.** Each old block that a payer names is still read once, within the key's quota. That was not measured on a long log.
 To judge without reading, a gateway would need a record of every payment before its horizon, and its folder would have no bound. One without a horizon reads nothing.
 `TestFalseReturnsCannotHaveEveryOldBlockRead` is expected to fail.

@@ -57,7 +57,7 @@ and it needs 168,000 in a burst. A processor's room is worked out once for each 
 I took 240 bytes for a hold, and was wrong. With holds coming and going, each in its own group of positions and with its own two accounts, a full table took 695 MiB, since ended holds stayed until they were two thirds of the list.
 It is now also compacted when it is a quarter longer than the room, and takes 257 MiB. A checkpoint can pin one older list, of about 80 MiB. A book's first 39,000 new accounts also grew its balances by a quarter, or 300 MB in all; they now grow by a 64th.
 
-With every default quota full, that adds up to 1,284 MiB of balances, 337 MiB of holds, 63 MiB of tables and 192 MiB for traffic, or 1,876 MiB. That is a sum, and no whole validator has been measured in that state.
+With every default quota full, that adds up to 1,284 MiB of balances, 337 MiB of holds, 63 MiB of tables and 192 MiB for traffic, or 1,876 MiB. That is a sum, and no whole validator had been measured in that state. *One [has been since](a-preset-for-instant-payments.md).*
 
 ## Cost
 
