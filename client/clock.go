@@ -16,7 +16,7 @@ func (c steadyClock) at(reading time.Time) time.Time {
 // LogTime returns the latest that the log's clock can be showing now, give or take the validators' skew. Set against
 // Progress.Time, or the time of the last News, it says how far behind those may be. It does not depend on this machine's
 // clock being right, and no validator can hold it back. It is not known until the client has reached the present.
-func (c *Client) LogTime() (now time.Time, known bool) {
+func (c *session) LogTime() (now time.Time, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.clock.now().Add(c.lead), c.leadKnown
@@ -24,7 +24,7 @@ func (c *Client) LogTime() (now time.Time, known bool) {
 
 // LogTimeRange returns the earliest that the log's clock can be showing now, and LogTime. They are far apart for a moment
 // if the client has started while the log was stalled. A time limit must not be counted from the later one then.
-func (c *Client) LogTimeRange() (earliest, latest time.Time, known bool) {
+func (c *session) LogTimeRange() (earliest, latest time.Time, known bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.clock.now()

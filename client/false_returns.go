@@ -71,14 +71,14 @@ func (s *senders) inLane(p ledger.ProcessorID, job func()) <-chan struct{} {
 // ScreenReturn is IsReturn for a caller that takes all senders' entries in one order. It gives ErrUnchecked in place of reading
 // the log for a sender that has spent its allowance of false returns. It also begins to read the payments that the next entries
 // name, but only for senders that have spent none. Next may be nil.
-func (c *Client) ScreenReturn(ctx context.Context, l *ledger.Logged, next iter.Seq[*ledger.Logged]) (bool, error) {
+func (c *Judge) ScreenReturn(ctx context.Context, l *ledger.Logged, next iter.Seq[*ledger.Logged]) (bool, error) {
 	if !c.returnsOld(l) {
 		return c.IsReturn(ctx, l)
 	}
 	isNew := !c.verdicts.has(l)
 	isReturn, err := c.judge(ctx, l, false)
 	if errors.Is(err, ErrUnchecked) && c.senders.owed(l.Processor) <= (falseAllowance-1)*falseEvery {
-		c.fetchAhead(l.Returns, c.worthReading(next))
+		c.archive.fetchAhead(l.Returns, c.worthReading(next))
 		isReturn, err = c.IsReturn(ctx, l)
 	}
 	if isNew && !isReturn && err == nil {
@@ -88,11 +88,11 @@ func (c *Client) ScreenReturn(ctx context.Context, l *ledger.Logged, next iter.S
 }
 
 // returnsOld reports whether an entry may be a return of a payment that Options.History lacks.
-func (c *Client) returnsOld(l *ledger.Logged) bool {
+func (c *Judge) returnsOld(l *ledger.Logged) bool {
 	return mayBeReturn(l) && l.Returns <= c.historyFloor()
 }
 
-func (c *Client) worthReading(next iter.Seq[*ledger.Logged]) (payments []uint64) {
+func (c *Judge) worthReading(next iter.Seq[*ledger.Logged]) (payments []uint64) {
 	if next == nil {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (c *Client) worthReading(next iter.Seq[*ledger.Logged]) (payments []uint64)
 
 // PrepareReturn reports whether IsReturn can judge an entry without validators. If not, it has that judged in the background, one
 // at a time for each sender, and waits for that for up to some time. So a caller can go on with other senders, and ask again.
-func (c *Client) PrepareReturn(ctx context.Context, l *ledger.Logged, patience time.Duration) bool {
+func (c *Judge) PrepareReturn(ctx context.Context, l *ledger.Logged, patience time.Duration) bool {
 	atHand := func() bool {
 		_, err := c.judge(ctx, l, false)
 		return !errors.Is(err, ErrUnchecked)
@@ -121,7 +121,7 @@ func (c *Client) PrepareReturn(ctx context.Context, l *ledger.Logged, patience t
 		ctx, cancel := context.WithTimeout(c.running, fetchPatience)
 		defer cancel()
 		if _, err := c.IsReturn(ctx, &own); err != nil && !errors.Is(err, ErrGone) {
-			_, _ = await(ctx, c, time.After(lanePause))
+			_, _ = await(ctx, c.session, time.After(lanePause))
 		}
 	})
 	select {

@@ -19,7 +19,7 @@ const feedRetry = time.Second
 const feedPatience = 5 * time.Second
 
 // stuck returns a channel that is closed once the feed has held the client up for too long.
-func (c *Client) stuck() <-chan struct{} { return *c.feedStuck.Load() }
+func (c *session) stuck() <-chan struct{} { return *c.feedStuck.Load() }
 
 // offer waits for room in the feed. It returns false if the client has stopped.
 func (l *loop) offer(d delivery) bool {

@@ -20,7 +20,7 @@ type History interface {
 }
 
 // loggedAt is EntryAt, but looks in Options.History first. It returns zero for a position that is not the processor's, or not reached.
-func (c *Client) loggedAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+func (c *Archive) loggedAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
 	if h := c.options.History; h != nil {
 		if l, found, _ := h.Event(position); found {
 			return l, nil
@@ -39,7 +39,7 @@ func (c *Client) loggedAt(ctx context.Context, position uint64, next ...uint64) 
 }
 
 // eventAt is loggedAt for a caller that cares only for what a History holds. It asks no validator about a position that one covers.
-func (c *Client) eventAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+func (c *Archive) eventAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
 	if h := c.options.History; h != nil && position <= h.Position() {
 		l, found, err := h.Event(position)
 		if found {

@@ -25,7 +25,7 @@ func TestTheEarliestTimeFollowsAClockThatDrifts(t *testing.T) {
 			t.Errorf("%s: the lead is at least %v, not %v", step.what, least.lead, step.want)
 		}
 		// A gateway dates a payment no later than the latest time, so that must give way too.
-		c := &Client{clock: steadyClock{time.Now()}, lead: step.most, least: least}
+		c := &session{clock: steadyClock{time.Now()}, lead: step.most, least: least}
 		if earliest, latest, _ := c.LogTimeRange(); latest.Sub(earliest) != max(step.most-step.want, 0) {
 			t.Errorf("%s: the latest time is %v after the earliest", step.what, latest.Sub(earliest))
 		}

@@ -216,7 +216,7 @@ func (c *Client) isLoggedUntagged(ctx context.Context, e ledger.Entry) bool {
 	if e.Memo, err = c.memoFor(atOnce(), &e, own[0], ledger.Protocol4); err != nil || c.post(ctx, func(l *loop) { answer <- l.writer.IsLogged(&e) }) != nil {
 		return false
 	}
-	logged, _ := await(ctx, c, answer) // after an error, the first copy is fetched
+	logged, _ := await(ctx, c.session, answer) // after an error, the first copy is fetched
 	return logged
 }
 

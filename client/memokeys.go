@@ -6,9 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -32,7 +30,7 @@ type heldKeys struct {
 
 // OwnMemoKeys returns the key with which the processor encrypts, and then the others that the client holds. If one cannot
 // be derived, the rest come with the error, and are fit only for reading.
-func (c *Client) OwnMemoKeys() ([]*keys.MemoPrivate, error) {
+func (c *Keyring) OwnMemoKeys() ([]*keys.MemoPrivate, error) {
 	c.mu.Lock()
 	signers, index := c.signers, c.indexMemoKeys()
 	c.mu.Unlock()
@@ -63,7 +61,7 @@ func indexOfKey(among []*keys.MemoPrivate, public keys.MemoPublic) int {
 }
 
 // MemoKeys returns the memo keys that a processor is known to have had, from the last one back. An unknown processor has none.
-func (c *Client) MemoKeys(p ledger.ProcessorID) []keys.MemoPublic {
+func (c *Keyring) MemoKeys(p ledger.ProcessorID) []keys.MemoPublic {
 	c.mu.Lock()
 	index := c.indexMemoKeys()
 	c.mu.Unlock()
@@ -77,7 +75,7 @@ type memoIndex struct {
 }
 
 // indexMemoKeys needs mu.
-func (c *Client) indexMemoKeys() *memoIndex {
+func (c *Keyring) indexMemoKeys() *memoIndex {
 	changes := c.memoChanges
 	if x := c.memoIndex; x == nil || len(x.changes) != len(changes) || len(changes) > 0 && &x.changes[0] != &changes[0] {
 		c.memoIndex = &memoIndex{changes, map[ledger.ProcessorID][]int{}}
@@ -113,7 +111,7 @@ type memoHistory interface {
 
 // MemoKeysAt is MemoKeys without those that are known to have been replaced long before a position, or made long after. A processor can have thousands,
 // and a memo that cannot be read costs a key agreement for each that is tried.
-func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPublic {
+func (c *Keyring) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPublic {
 	c.mu.Lock()
 	index, counts := c.indexMemoKeys(), c.memoCounts
 	c.mu.Unlock()
@@ -133,7 +131,7 @@ func (c *Client) MemoKeysAt(p ledger.ProcessorID, position uint64) []keys.MemoPu
 }
 
 // countMemoKeys notes how many changes the present has. It needs mu.
-func (c *Client) countMemoKeys() {
+func (c *Keyring) countMemoKeys() {
 	n := len(c.memoCounts)
 	if c.progress.State != Learning && (n == 0 || c.memoCounts[n-1].changes < len(c.memoChanges)) {
 		c.memoCounts = append(c.memoCounts, memoCount{max(c.progress.Position, c.memoThrough), len(c.memoChanges)})
@@ -141,13 +139,13 @@ func (c *Client) countMemoKeys() {
 }
 
 // AwaitMemoKeys returns once MemoKeys has all that were logged up to a position. It has those of the feed's news already.
-func (c *Client) AwaitMemoKeys(ctx context.Context, position uint64) error {
+func (c *Keyring) AwaitMemoKeys(ctx context.Context, position uint64) error {
 	return c.until(ctx, func() bool { return c.memoThrough >= position })
 }
 
 // AwaitPresentMemoKeys returns once MemoKeys has those of all rotations that had settled before the call, which is nearly always at
 // once. Only one who encrypts memos without the client needs it.
-func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
+func (c *Keyring) AwaitPresentMemoKeys(ctx context.Context) error {
 	if position, near := c.nearPresent(); near {
 		return c.AwaitMemoKeys(ctx, position)
 	}
@@ -163,37 +161,6 @@ func (c *Client) AwaitPresentMemoKeys(ctx context.Context) error {
 
 // AwaitSettled returns once no processor's client can miss a memo key that was logged at a time, in Unix nanoseconds: any that is
 // still behind that knows it, and encrypts nothing. That takes about 3 s, and Rotate includes it.
-func (c *Client) AwaitSettled(ctx context.Context, logged int64) error {
+func (c *Keyring) AwaitSettled(ctx context.Context, logged int64) error {
 	return c.until(ctx, func() bool { return c.progress.Time > logged+int64(c.memoLag) })
-}
-
-// settleKeys is AwaitSettled for the amendments among some entries that have replaced a processor's key. One that has not settled is made Pending.
-func (c *Client) settleKeys(ctx context.Context, entries []ledger.Entry, results []Result) (err error) {
-	for i, r := range results {
-		if entries[i].Kind != ledger.Amend || r.Status != Committed || r.Outcome != ledger.Posted {
-			continue
-		}
-		if a := new(ledger.Amendment); canon.Decode(entries[i].Body, a) != nil || len(a.ProcessorKeys) == 0 {
-			continue
-		}
-		if unsettled := c.AwaitSettled(ctx, r.Time); unsettled != nil {
-			results[i], err = Result{Key: r.Key}, unsettled
-		}
-	}
-	return err
-}
-
-// until waits for a condition on what mu guards.
-func (c *Client) until(ctx context.Context, holds func() bool) error {
-	for {
-		c.mu.Lock()
-		done := holds()
-		c.mu.Unlock()
-		if done {
-			return nil
-		}
-		if _, err := await(ctx, c, time.After(askEvery)); err != nil {
-			return err
-		}
-	}
 }

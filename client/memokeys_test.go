@@ -12,7 +12,7 @@ import (
 )
 
 func idleClient(t *testing.T) *Client {
-	c := &Client{running: t.Context(), memoLag: time.Second}
+	c := clientOf(&session{running: t.Context(), memoLag: time.Second})
 	c.trust.Store(new(testnet.New(testnet.Shape{Protocol: ledger.Protocol4}).Trust()))
 	c.feedStuck.Store(new(make(chan struct{})))
 	return c

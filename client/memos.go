@@ -24,12 +24,12 @@ const (
 func hasText(e *ledger.Entry) bool { return e.Memo != "" && !e.RawMemo }
 
 // memoContext ties a memo to one entry, so that it cannot be read in any other.
-func (c *Client) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Hash {
+func (c *Keyring) memoContext(sender ledger.ProcessorID, key ledger.Key) canon.Hash {
 	return canon.Sum("entry-memo", c.Roster().Network[:], binary.BigEndian.AppendUint16(nil, uint16(sender)), key[:])
 }
 
 // encrypt returns the memo to log for an entry's text, under a protocol.
-func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic, protocol ledger.Protocol) (ledger.Memo, error) {
+func (c *Keyring) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPublic, protocol ledger.Protocol) (ledger.Memo, error) {
 	var encrypted []byte
 	var err error
 	if context, text := c.memoContext(c.options.Processor, e.Key), []byte(e.Memo); protocol >= ledger.Protocol5 {
@@ -42,7 +42,7 @@ func (c *Client) encrypt(e *ledger.Entry, own *keys.MemoPrivate, to keys.MemoPub
 }
 
 // recognises reports whether a marked memo that cannot be read was made of an entry's text.
-func (c *Client) recognises(memo ledger.Memo, e *ledger.Entry) bool {
+func (c *Keyring) recognises(memo ledger.Memo, e *ledger.Entry) bool {
 	return slices.ContainsFunc(c.Taggers(), func(t keys.Tagger) bool {
 		return t.Recognises([]byte(memo[memoHead:]), c.memoContext(c.options.Processor, e.Key), []byte(e.Memo))
 	})
@@ -54,7 +54,7 @@ func isMarked(memo ledger.Memo) bool {
 
 // OpenMemo decrypts the memo of an entry as it was logged, such as one from EntryAt. It sets RawMemo instead if the memo was logged
 // raw, or the client has no key for it. Unless the entry is from the feed, call AwaitMemoKeys first.
-func (c *Client) OpenMemo(l *ledger.Logged) {
+func (c *Keyring) OpenMemo(l *ledger.Logged) {
 	if l.RawMemo = l.Memo != ""; !isMarked(l.Memo) {
 		return
 	}
@@ -74,7 +74,7 @@ func (c *Client) OpenMemo(l *ledger.Logged) {
 }
 
 // readersOf returns the keys for which one of the processor's own memos may have been encrypted.
-func (c *Client) readersOf(l *ledger.Logged) []keys.MemoPublic {
+func (c *Keyring) readersOf(l *ledger.Logged) []keys.MemoPublic {
 	switch {
 	case !l.Kind.Resolves():
 		return c.MemoKeysAt(l.To.Processor, l.Position)

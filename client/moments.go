@@ -46,7 +46,7 @@ func (bs *blocks) timeOf(position uint64) (at int64, known bool) {
 
 // TimeOf returns when a position was logged, whoever's it is. That tells whether a record from elsewhere is of this log.
 // Its errors are those of ReceiptAt, but for ErrForeignEntry and ErrSendersReceipt. A recent position needs no validator.
-func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error) {
+func (c *Archive) TimeOf(ctx context.Context, position uint64) (time.Time, error) {
 	if at, known := c.blocks.timeOf(position); known {
 		return time.Unix(0, at), nil
 	}
@@ -55,7 +55,7 @@ func (c *Client) TimeOf(ctx context.Context, position uint64) (time.Time, error)
 }
 
 // ProtocolAt returns the protocol under which a position was logged, whoever's it is. It has the errors of TimeOf.
-func (c *Client) ProtocolAt(ctx context.Context, position uint64) (ledger.Protocol, error) {
+func (c *Archive) ProtocolAt(ctx context.Context, position uint64) (ledger.Protocol, error) {
 	block, err := c.blockOf(ctx, position)
 	return block.protocol, err
 }
@@ -67,7 +67,7 @@ type heading struct {
 	protocol ledger.Protocol
 }
 
-func (c *Client) blockOf(ctx context.Context, position uint64) (heading, error) {
+func (c *Archive) blockOf(ctx context.Context, position uint64) (heading, error) {
 	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
 	switch reply, err := c.readInLine(ctx, line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, position, line) }); {
 	case errors.Is(err, ErrForeignEntry):

@@ -36,7 +36,7 @@ const (
 // Monitor tells a client that cannot work from a log that is slow, where another client would do no better. When nothing moves,
 // it asks some validators and the client's own loop for a sign of life. What it says is a hint, and no answer rests on it.
 type Monitor struct {
-	client *Client
+	client *Fleet
 
 	height, answered, arrived uint64 // at the last step
 	still, unserved           int    // steps since a block came, and since no entry waited in vain
@@ -57,7 +57,7 @@ type Monitor struct {
 }
 
 // Monitor returns a new one, which replaces any other.
-func (c *Client) Monitor() *Monitor {
+func (c *Fleet) Monitor() *Monitor {
 	m := &Monitor{client: c, age: warmSteps}
 	c.monitor.Store(m)
 	return m

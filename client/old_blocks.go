@@ -101,7 +101,7 @@ func (qs *questions) end(q *question) {
 }
 
 // fetchReceipt returns a cutter that has a position, or else its receipt. Next is the caller's next position, or 0.
-func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proof.Receipt, *proof.Cutter, error) {
+func (c *Archive) fetchReceipt(ctx context.Context, position, next uint64) (*proof.Receipt, *proof.Cutter, error) {
 	line, _ := ctx.Value(lineKey{}).(ReceiptLine)
 	for waits := 0; ; waits++ {
 		cutter := c.blocks.find(position)
@@ -126,7 +126,7 @@ func (c *Client) fetchReceipt(ctx context.Context, position, next uint64) (*proo
 	}
 }
 
-func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Receipt, *proof.Cutter, error) {
+func (c *Archive) ask(ctx context.Context, q *question, next uint64) (*proof.Receipt, *proof.Cutter, error) {
 	defer c.questions.end(q)
 	reply, err := c.readInLine(ctx, q.line, func(w *writer.Writer, request uint64) { w.ReceiptInLine(request, q.position, q.line) })
 	if errors.Is(err, ErrForeignEntry) {
@@ -163,7 +163,7 @@ func (c *Client) ask(ctx context.Context, q *question, next uint64) (*proof.Rece
 
 // fetchUpdate outlasts its caller's patience, since a narrow link may need longer. It returns nil if the line is fetching that
 // update already, or if none comes.
-func (c *Client) fetchUpdate(header proof.Mark, later *proof.Later, line ReceiptLine) *proof.Cutter {
+func (c *Archive) fetchUpdate(header proof.Mark, later *proof.Later, line ReceiptLine) *proof.Cutter {
 	key := [2]any{header.Height, line}
 	if _, already := c.questions.updates.LoadOrStore(key, nil); already {
 		return nil

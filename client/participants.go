@@ -18,7 +18,7 @@ type Participant struct {
 }
 
 // Participants lists the processors by ID, without the authority. The list is verified, and is of a position as for Balances.
-func (c *Client) Participants(ctx context.Context, minPosition uint64) (list []Participant, position uint64, err error) {
+func (c *Reader) Participants(ctx context.Context, minPosition uint64) (list []Participant, position uint64, err error) {
 	reply, err := c.read(ctx, func(w *writer.Writer, request uint64) { w.Participants(request, minPosition) })
 	for _, p := range reply.Members.Participants {
 		list = append(list, Participant(p))

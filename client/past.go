@@ -124,7 +124,7 @@ func (p *past) keep(r *proof.Receipt) ledger.Logged {
 }
 
 // EntryAtHand is EntryAt for an entry that the client has kept. It never waits.
-func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) {
+func (c *Archive) EntryAtHand(position uint64) (entry ledger.Logged, found bool) {
 	c.past.mu.Lock()
 	defer c.past.mu.Unlock()
 	if l := c.past.get(position); l != nil {
@@ -134,7 +134,7 @@ func (c *Client) EntryAtHand(position uint64) (entry ledger.Logged, found bool) 
 }
 
 // knowsEntry reports whether EntryAt would ask no validator about a position.
-func (c *Client) knowsEntry(position uint64) bool {
+func (c *Archive) knowsEntry(position uint64) bool {
 	_, found := c.EntryAtHand(position)
 	return found || c.past.foreign.has(position)
 }
@@ -142,7 +142,7 @@ func (c *Client) knowsEntry(position uint64) bool {
 // EntryAt returns what the receipt of a position states, without a Body or a Balance, and has the errors of ReceiptAt, but for
 // ErrSendersReceipt. If it must
 // ask validators, it also begins to read the positions that the caller will want next. The client keeps up to 112 MiB of such entries.
-func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
+func (c *Archive) EntryAt(ctx context.Context, position uint64, next ...uint64) (ledger.Logged, error) {
 	began := time.Now()
 	for range 3 { // a fetch on either side may turn out to be of another run
 		if l, found := c.EntryAtHand(position); found {
@@ -154,7 +154,7 @@ func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (
 		if f == nil {
 			break
 		}
-		if _, err := await(ctx, c, f.done); err != nil {
+		if _, err := await(ctx, c.session, f.done); err != nil {
 			return ledger.Logged{}, err
 		}
 		if errors.Is(f.err, ErrUnavailable) && f.position == position && !f.began.Before(began) { // that was this very question
@@ -171,7 +171,7 @@ func (c *Client) EntryAt(ctx context.Context, position uint64, next ...uint64) (
 }
 
 // fetchAhead fills the free places, and returns a fetch that may bring the first position, if there is one.
-func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
+func (c *Archive) fetchAhead(first uint64, next []uint64) *fetch {
 	p, head := &c.past, c.Progress().Position
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -179,7 +179,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 		if len(p.fetches) == fetchesAtOnce {
 			break
 		}
-		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || c.verdicts.isGone(position) || p.near(position) != nil {
+		if position == 0 || position > head || p.get(position) != nil || p.foreign.has(position) || c.gone.isGone(position) || p.near(position) != nil {
 			continue
 		}
 		f := &fetch{position: position, began: time.Now(), done: make(chan struct{})}
@@ -192,7 +192,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 			defer p.mu.Unlock()
 			if errors.Is(err, ErrGone) {
 				p.alone = true
-				c.verdicts.noteGone(position)
+				c.gone.noteGone(position)
 			}
 			f.err, p.fetches = err, slices.DeleteFunc(p.fetches, func(other *fetch) bool { return other == f })
 			close(f.done)
@@ -201,7 +201,7 @@ func (c *Client) fetchAhead(first uint64, next []uint64) *fetch {
 	return p.near(first)
 }
 
-func (c *Client) fetchEntry(ctx context.Context, position uint64) (ledger.Logged, error) {
+func (c *Archive) fetchEntry(ctx context.Context, position uint64) (ledger.Logged, error) {
 	receipt, err := c.ReceiptAt(ctx, position)
 	for ; errors.Is(err, ErrSendersReceipt); receipt, err = c.ReceiptAt(ctx, position) {
 		if l, found := c.EntryAtHand(position); found { // or others have displaced it already

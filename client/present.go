@@ -12,7 +12,7 @@ type sounding struct {
 }
 
 // nearPresent returns the client's position, and whether that is known to be at most a few seconds old.
-func (c *Client) nearPresent() (position uint64, near bool) {
+func (c *session) nearPresent() (position uint64, near bool) {
 	at := c.Progress()
 	now, known := c.LogTime()
 	return at.Position, known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag
@@ -20,16 +20,16 @@ func (c *Client) nearPresent() (position uint64, near bool) {
 
 // awaitPresent returns a position that is no older than nearPresent allows. Callers take turns, and one answer serves all who were
 // waiting when it was asked for. So in a stall they take one read together, and not one each.
-func (c *Client) awaitPresent(ctx context.Context) (position uint64, err error) {
+func (c *Keyring) awaitPresent(ctx context.Context) (position uint64, err error) {
 	called := time.Now()
-	last, err := await(ctx, c, c.soundings)
+	last, err := await(ctx, c.session, c.soundings)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { c.soundings <- last }()
 	if last.askedAt.Before(called) {
 		now := time.Now()
-		totals, err := c.Totals(ctx, 0)
+		totals, err := c.reader.Totals(ctx, 0)
 		if err != nil {
 			return 0, err
 		}

@@ -38,7 +38,7 @@ func (c *Client) CommitWithReceipts(ctx context.Context, entries ...ledger.Entry
 }
 
 // ReceiptsOf is ReceiptsAt for results. Those that are not Committed get the zero value.
-func (c *Client) ReceiptsOf(ctx context.Context, results []Result) ([]proof.Proved, error) {
+func (c *Archive) ReceiptsOf(ctx context.Context, results []Result) ([]proof.Proved, error) {
 	wanted := make([]wantedReceipt, 0, len(results))
 	for i := range results {
 		if results[i].Status == Committed {
@@ -52,7 +52,7 @@ func (c *Client) ReceiptsOf(ctx context.Context, results []Result) ([]proof.Prov
 //
 // Recent receipts need no validator. For older ones, the client fetches the processor's part of each block once. It gets payments
 // to the processor as they are made only if it has a Feed or reads Accounts. Those of protocol 3 give ErrSendersReceipt.
-func (c *Client) ReceiptsAt(ctx context.Context, positions ...uint64) ([]proof.Proved, error) {
+func (c *Archive) ReceiptsAt(ctx context.Context, positions ...uint64) ([]proof.Proved, error) {
 	wanted := make([]wantedReceipt, len(positions))
 	for i, position := range positions {
 		wanted[i] = wantedReceipt{position, i}
@@ -61,7 +61,7 @@ func (c *Client) ReceiptsAt(ctx context.Context, positions ...uint64) ([]proof.P
 }
 
 // ReceiptAt is ReceiptsAt for one position, such as that of a payment to the processor.
-func (c *Client) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
+func (c *Archive) ReceiptAt(ctx context.Context, position uint64) (*proof.Receipt, error) {
 	receipts, err := c.ReceiptsAt(ctx, position)
 	if err != nil {
 		return nil, err
@@ -76,14 +76,14 @@ type wantedReceipt struct {
 
 // gathering is one call for receipts.
 type gathering struct {
-	*Client
+	*Archive
 	receipts []proof.Proved
 	pinned   atomic.Int64 // see pinnedBytes
 	helpers  atomic.Int32 // goroutines besides the caller's
 }
 
-func (c *Client) gather(ctx context.Context, wanted []wantedReceipt, count int) ([]proof.Proved, error) {
-	g := &gathering{Client: c, receipts: make([]proof.Proved, count)}
+func (c *Archive) gather(ctx context.Context, wanted []wantedReceipt, count int) ([]proof.Proved, error) {
+	g := &gathering{Archive: c, receipts: make([]proof.Proved, count)}
 	if c.running.Err() != nil { // perhaps with ErrFalseLog
 		return g.receipts, c.closed()
 	}

@@ -74,7 +74,7 @@ func (c *Client) awaitProgress(ctx context.Context, reached func(Progress) bool)
 		if at := c.Progress(); reached(at) {
 			return at, nil
 		}
-		if _, err := await(ctx, c, tick); err != nil {
+		if _, err := await(ctx, c.session, tick); err != nil {
 			return Progress{}, err
 		}
 	}

@@ -58,7 +58,7 @@ type roll struct {
 // CallRoll asks the whole fleet who is taking part: who is casting votes, and has every block
 // that the client had. It is for those who are about to amend the fleet. It returns the roster that it went by, and those
 // who said so before ctx ended. Calls take turns, two a second at most. One that gets no turn returns ctx's error.
-func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, error) {
+func (c *Fleet) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, error) {
 	select {
 	case c.rollTurn <- struct{}{}:
 		defer time.AfterFunc(rollPause, func() { <-c.rollTurn })
@@ -69,7 +69,7 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	if err := c.post(ctx, func(l *loop) { sealed <- l.writer.Schedule() }); err != nil {
 		return nil, nil, err
 	}
-	schedule, err := await(ctx, c, sealed)
+	schedule, err := await(ctx, c.session, sealed)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,7 +101,7 @@ func (c *Client) CallRoll(ctx context.Context) (*ledger.Roster, []Presence, erro
 	}
 }
 
-func (c *Client) askAbsent(r *roll, roster *ledger.Roster) {
+func (c *Fleet) askAbsent(r *roll, roster *ledger.Roster) {
 	present := r.present(roster)
 	absent := slices.DeleteFunc(slices.Clone(roster.Fleet), func(id ledger.ValidatorID) bool {
 		return slices.ContainsFunc(present, func(p Presence) bool { return p.Validator == id })

@@ -7,14 +7,14 @@ import (
 )
 
 // Taggers returns those of Options.Taggers and AddTagger.
-func (c *Client) Taggers() []keys.Tagger {
+func (c *Keyring) Taggers() []keys.Tagger {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Clone(c.taggers)
 }
 
 // AddTagger gives a running client one more of Options.Taggers.
-func (c *Client) AddTagger(t keys.Tagger) {
+func (c *Keyring) AddTagger(t keys.Tagger) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !slices.Contains(c.taggers, t) {

@@ -10,7 +10,7 @@ import (
 const testifyFor = 5 * time.Second
 
 // contradicted takes the answer of a validator that refuses the client's key.
-func (c *Client) contradicted(rival *proof.Sealed) {
+func (c *session) contradicted(rival *proof.Sealed) {
 	c.tell(func(l *loop) { l.writer.Contradict(c.clock.now(), rival) })
 }
 

@@ -49,7 +49,7 @@ type returned struct {
 //
 // What Options.History lacks is read from validators, back to the payment. That reading goes on where it was if ctx ends and the
 // call is repeated. With any error, ErrUnavailable too, there is no verdict. Since it may wait, do not call it from the feed.
-func (c *Client) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
+func (c *Judge) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 	return c.judge(ctx, l, true)
 }
 
@@ -58,7 +58,7 @@ func mayBeReturn(l *ledger.Logged) bool {
 }
 
 // historyFloor returns the position after which Options.History has everything.
-func (c *Client) historyFloor() uint64 {
+func (c *Judge) historyFloor() uint64 {
 	if c.options.History == nil {
 		return math.MaxUint64
 	}
@@ -66,7 +66,7 @@ func (c *Client) historyFloor() uint64 {
 }
 
 // judge is IsReturn. Unless it may read old blocks, it gives ErrUnchecked where it would have to.
-func (c *Client) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (bool, error) {
+func (c *Judge) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (bool, error) {
 	if !mayBeReturn(l) {
 		return false, nil
 	}
@@ -83,7 +83,7 @@ func (c *Client) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (boo
 			return found, nil
 		case c.verdicts.isGone(l.Returns):
 			return false, fmt.Errorf("%w: the log since position %d", ErrGone, l.Returns)
-		case !mayRead && (known.through == 0 && !c.knowsEntry(l.Returns) || known.through != 0 && known.through < floor):
+		case !mayRead && (known.through == 0 && !c.archive.knowsEntry(l.Returns) || known.through != 0 && known.through < floor):
 			return false, ErrUnchecked
 		case ctx.Err() != nil:
 			err = ctx.Err()
@@ -157,8 +157,8 @@ func (v *verdicts) isGone(payment uint64) bool {
 	return r != nil && time.Since(r.goneAt) < retryGone
 }
 
-func (c *Client) readPayment(ctx context.Context, r *returned, position uint64) error {
-	paid, err := c.eventAt(ctx, position)
+func (c *Judge) readPayment(ctx context.Context, r *returned, position uint64) error {
+	paid, err := c.archive.eventAt(ctx, position)
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (c *Client) readPayment(ctx context.Context, r *returned, position uint64) 
 }
 
 // readReturns judges the next transfers after a position that name the same payment as l.
-func (c *Client) readReturns(ctx context.Context, r *returned, l *ledger.Logged, after uint64) error {
+func (c *Judge) readReturns(ctx context.Context, r *returned, l *ledger.Logged, after uint64) error {
 	named, through, err := c.returnsOf(ctx, l, after)
 	if err != nil {
 		return err
@@ -190,7 +190,7 @@ func (c *Client) readReturns(ctx context.Context, r *returned, l *ledger.Logged,
 	return nil
 }
 
-func (c *Client) returnsOf(ctx context.Context, l *ledger.Logged, after uint64) (named []ledger.Logged, through uint64, err error) {
+func (c *Judge) returnsOf(ctx context.Context, l *ledger.Logged, after uint64) (named []ledger.Logged, through uint64, err error) {
 	payment, position := l.Returns, l.Position
 	if h := c.options.History; h != nil && h.Floor() <= after {
 		if named, through, err = h.ReturnsOf(payment, after); err != nil || through > after {

@@ -54,7 +54,7 @@ func TestFalseReturnsCostOnlyTheirSender(t *testing.T) {
 		want(t, fmt.Sprint("whether ", unchecked, " are all but the allowance and those that were read ahead"), unchecked >= lies-16-128, true)
 
 		var delivered []uint64
-		for cursor := fmt.Sprint(start); len(delivered) < lies;  {
+		for cursor := fmt.Sprint(start); len(delivered) < lies; {
 			answer, page := send(t, delivering, "GET", messages+"?wait=5s&limit=1000&cursor="+cursor, nil)
 			want(t, "the status", answer.StatusCode, http.StatusOK)
 			var envelope struct {
