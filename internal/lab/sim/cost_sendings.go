@@ -77,9 +77,9 @@ func (f *Fleet) explainWaits(out io.Writer, r *Report) {
 	for _, g := range groups {
 		total += g.count
 	}
-	quiet := slices.Concat(r.groups[len(r.groups)*3/4:]...)
-	fmt.Fprintf(out, "%.0f a second were answered; the quietest quarter of the processors had a p50 of %s and a p99 of %s\n", r.carried(),
-		inMilliseconds(waitOf(quiet, 0.5, 0, r.Duration)), inMilliseconds(waitOf(quiet, 0.99, 0, r.Duration)))
+	quiet := slices.Concat(r.groups[len(r.groups)*9/10:]...)
+	fmt.Fprintf(out, "%.0f a second were answered; the quiet processors had a p50 of %s, and waited %s at most\n", r.carried(),
+		inMilliseconds(waitOf(quiet, 0.5, 0, r.Duration)), inMilliseconds(waitOf(quiet, 1, 0, r.Duration)))
 	fmt.Fprintf(out, "writers sent %.2f bytes for each that was sealed\nmean ms     queued resent  slot  seal update\n", copies)
 	for _, part := range [...]int{1, 100} {
 		var sums [5]time.Duration

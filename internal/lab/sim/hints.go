@@ -26,6 +26,7 @@ func falsePasser(m *machine) {
 }
 
 // falseBooker tells writers that their bundles are booked, or far too early or late, and may keep none of them.
+// It then says that their slots are ordered, and otherwise never does.
 func falseBooker(m *machine) {
 	w, hear, drops := m.w, m.hear, m.w.chance(0.5)
 	lie := func(b wire.Booking) wire.Message {
@@ -36,6 +37,9 @@ func falseBooker(m *machine) {
 	m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
 		if b, ok := message.(*wire.Booking); ok {
 			return lie(*b)
+		}
+		if _, ok := message.(*wire.Ordered); ok && !drops {
+			return nil
 		}
 		return message
 	})
@@ -48,6 +52,7 @@ func falseBooker(m *machine) {
 		for _, b := range submit.Bundles {
 			m.say(wire.Envelope{To: from, Message: &wire.Booking{Number: b.ID.Number, Round: submit.Round}})
 		}
+		m.say(wire.Envelope{To: from, Message: &wire.Ordered{Round: submit.Round}})
 	}
 }
 

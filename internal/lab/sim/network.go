@@ -111,10 +111,11 @@ func (w *world) connected(a, b *host) bool {
 
 func (w *world) send(from *host, e wire.Envelope) {
 	_, isCredit := e.Message.(*wire.Credit)
+	_, isOrdered := e.Message.(*wire.Ordered)
 	for _, to := range w.hostsOf(e.To) {
 		switch {
 		case to.peer != e.To:
-		case to.inquired != nil && isCredit: // a sender stands for a writer that takes no advice
+		case to.inquired != nil && (isCredit || isOrdered): // a sender stands for a writer that takes no advice
 		case from.uplink != nil:
 			w.enqueue(from, to, e.Message)
 		default:
