@@ -54,7 +54,7 @@ func TestHashesOutliveTheirBlocksWhateverTheFileHeld(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := s.start(t, crashed)
 				defer store.Close()
-				time.Sleep(scrubRetry)
+				elapse(scrubRetry)
 				s.requireEveryHash(t, store.Store)
 			})
 		})
@@ -66,12 +66,12 @@ func TestHashesThatRotAreMended(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := s.start(t, s.written(t))
 		defer store.Close()
-		time.Sleep(scrubRetry)
+		elapse(scrubRetry)
 		must(t, store.tree.write(hashtree.Leaf(5), s.blocks[6].Header.Hash()))
 		if _, proved := store.HeaderHash(5); proved {
 			t.Error("a rotten hash is believed")
 		}
-		time.Sleep(patrolPause + time.Minute)
+		elapse(patrolPause + time.Minute)
 		s.requireEveryHash(t, store.Store)
 	})
 }
@@ -92,11 +92,11 @@ func TestALargeTreeHoldsUpNoBlocksAndIsCheckedToItsEnd(t *testing.T) {
 			return nil
 		})))
 		defer store.Close()
-		time.Sleep(10 * time.Minute)
+		elapse(10 * time.Minute)
 		if blocks, _ := store.Unchecked(); blocks > 0 {
 			t.Errorf("%d blocks wait for the tree", blocks)
 		}
-		time.Sleep(5 * time.Hour)
+		elapse(5 * time.Hour)
 		slow.Store(false)
 		s.requireEveryHash(t, store.Store)
 	})

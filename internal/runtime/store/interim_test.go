@@ -49,11 +49,11 @@ func TestNoUnreadableFileStopsAStartOrCostsAnything(t *testing.T) {
 				store := s.start(t, faulty)
 				defer store.Close()
 				height := store.state.Height()
-				if time.Sleep(2 * scrubRetry); store.WorthReloading(height) {
+				if elapse(2 * scrubRetry); store.WorthReloading(height) {
 					t.Fatalf("%q: a fault that lasts has it start again and again", endings)
 				}
 				passed.Store(true)
-				time.Sleep(3 * scrubRetry)
+				elapse(3 * scrubRetry)
 				if short := height < s.height() || store.live.Floor == nil; store.WorthReloading(height) != short {
 					t.Fatalf("%q: at height %d with the floor %v, it would start again: %v", endings, height, store.live.Floor, !short)
 				}
@@ -166,7 +166,7 @@ func TestVotesCountAgainOnceTheirOwnerCanBeRead(t *testing.T) {
 		must(t, s.startWith(t, owned(fs)).Close())
 		faulty, passed := badSectors(fs, errorfs.OpFileReadAt, "validator")
 		store := s.startWith(t, owned(faulty))
-		if time.Sleep(time.Minute); store.live.Floor != nil || store.WorthReloading(s.height()) {
+		if elapse(time.Minute); store.live.Floor != nil || store.WorthReloading(s.height()) {
 			t.Errorf("while the fault lasts it has the floor %v, or would start again", store.live.Floor)
 		}
 		if passed.Store(true); !store.WorthReloading(s.height()) {

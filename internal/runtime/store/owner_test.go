@@ -87,14 +87,14 @@ func TestOldBlocksOfAnotherLogStopTheStore(t *testing.T) {
 				for range store.Holes()[0].Last {
 					sealer.Seal()
 				}
-				time.Sleep(scrubRetry)
+				elapse(scrubRetry)
 				return store.Keep(catchup.Keep{Blocks: sealer.Blocks})
 			}))
 			store, err := Open(dir, options(fs))
 			must(t, err)
 			defer store.Close()
 			_, _, _ = store.Load(s.network.Roster, s.network.Scheme) // the scrub may be quick enough to fail it
-			if time.Sleep(scrubRetry); !errors.Is(store.Err(), ErrMisplaced) || !strings.Contains(store.Err().Error(), name) || store.Checked(time.Now(), nil) {
+			if elapse(scrubRetry); !errors.Is(store.Err(), ErrMisplaced) || !strings.Contains(store.Err().Error(), name) || store.Checked(time.Now(), nil) {
 				t.Errorf("with blocks of %s it vouches for %d, and says %v", name, store.Sound(), store.Err())
 			}
 		})

@@ -17,11 +17,11 @@ func TestRotLongAfterTheStartIsFoundWithoutAReader(t *testing.T) {
 		fs := s.written(t)
 		store := s.start(t, fs)
 		defer store.Close()
-		time.Sleep(3 * patrolPause)
+		elapse(3 * patrolPause)
 		for _, path := range []string{list(t, fs, "log")[1], list(t, fs, "profiles")[0]} { // the mark comes first
 			writeFile(t, fs, path, make([]byte, len(readFile(t, fs, path))))
 		}
-		if time.Sleep(2 * patrolPause); store.Sound() > 0 || store.profiles.mended(nil) {
+		if elapse(2 * patrolPause); store.Sound() > 0 || store.profiles.mended(nil) {
 			t.Errorf("it vouches for %d blocks, and for its profiles: %v", store.Sound(), store.profiles.mended(nil))
 		}
 		if !store.Checked(time.Now().Add(time.Second), func(wire.PageID) bool { return true }) {
@@ -36,10 +36,10 @@ func TestFetchedPagesAreVouchedForOnlyOnceTheyOutlastACrash(t *testing.T) {
 		fs := created(t)
 		store := s.start(t, fs)
 		defer store.Close()
-		time.Sleep(time.Second)
+		elapse(time.Second)
 		must(t, store.Keep(catchup.Keep{Pages: []*wire.Page{page}}))
 		for i := 0; i < 10 && !store.Checked(time.Now(), nil); i++ {
-			time.Sleep(time.Second)
+			elapse(time.Second)
 		}
 		after := s.start(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 		defer after.Close()

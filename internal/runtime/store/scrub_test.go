@@ -31,7 +31,7 @@ func (s *story) oldSegment(t *testing.T, fs *vfs.MemFS) (string, catchup.Span) {
 }
 
 // scrubbed lets a scrub do all that it can.
-func scrubbed() { time.Sleep(time.Minute) }
+func scrubbed() { elapse(time.Minute) }
 
 func TestNothingIsVouchedForBeforeItIsRead(t *testing.T) {
 	s := told()
@@ -224,3 +224,7 @@ func TestASecondLoadStartsNoSecondScrub(t *testing.T) {
 		}
 	})
 }
+
+// elapse stops just short of a time in a bubble. The scrub and the patrols wake at round times, and a test that woke with them
+// would act in the middle of their work, or before or after it, by luck.
+func elapse(d time.Duration) { time.Sleep(d - time.Nanosecond) }

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -86,9 +85,9 @@ func (s *story) failCalls(t *testing.T, every int) {
 				synctest.Test(t, func(t *testing.T) {
 					fs, fault := killed(stored), &outage{countdown: call, spread: spread}
 					err := s.runOn(owned(errorfs.Wrap(fs, errorfs.InjectorFunc(fault.inject))), func(store *Store) error {
-						time.Sleep(scrubRetry / 2)
+						elapse(scrubRetry / 2)
 						if fault.pending() {
-							time.Sleep(checkpointPause + scrubRetry)
+							elapse(checkpointPause + scrubRetry)
 						}
 						for _, shelf := range []shares.Shelf{store, store.ProfileShelf()} {
 							v, share := volumeOf(1)
@@ -96,7 +95,7 @@ func (s *story) failCalls(t *testing.T, every int) {
 							_ = shelf.PutVolume(v, share) // a failure stops the store
 						}
 						fault.heal()
-						time.Sleep(2 * scrubRetry)
+						elapse(2 * scrubRetry)
 						return nil
 					})
 					if reached = fault.first != nil; !errors.Is(err, syscall.EIO) {

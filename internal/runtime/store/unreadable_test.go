@@ -231,11 +231,11 @@ func TestBlocksThatAStartCannotReadComeBackWhenItCan(t *testing.T) {
 			return nil
 		})))
 		defer store.Close()
-		if time.Sleep(time.Minute); len(store.Holes()) == 0 {
+		if elapse(time.Minute); len(store.Holes()) == 0 {
 			t.Fatal("what it cannot read would not be fetched")
 		}
 		failing.Store(false)
-		time.Sleep(time.Minute)
+		elapse(time.Minute)
 		if holes, _ := s.checkTruth(t, store); holes > 0 || store.Sound() != s.height() {
 			t.Errorf("the fault has passed, and it has the holes %v", store.Holes())
 		}
@@ -270,11 +270,11 @@ func TestAStartThatCannotReadItsBlocksReachesItsHeightInTheEnd(t *testing.T) {
 						})))
 						defer store.Close()
 						height := store.state.Height()
-						if time.Sleep(time.Minute); store.WorthReloading(height) {
+						if elapse(time.Minute); store.WorthReloading(height) {
 							t.Fatalf("%v: a fault that lasts has it start again and again", unreadable)
 						}
 						passed.Store(true)
-						if time.Sleep(2 * scrubRetry); store.WorthReloading(height) != (height < s.height()) || store.WorthReloading(s.height()) {
+						if elapse(2 * scrubRetry); store.WorthReloading(height) != (height < s.height()) || store.WorthReloading(s.height()) {
 							t.Fatalf("%v: at height %d of %d, it would start again: %v", unreadable, height, s.height(), store.WorthReloading(height))
 						} else if height < s.height() {
 							short++
@@ -314,11 +314,11 @@ func TestBlocksComeBackWhenTheirIndexCanBeReadAgain(t *testing.T) {
 		failing.Store(true)
 		state, live, err := store.Load(s.network.Roster, s.network.Scheme)
 		must(t, err)
-		if time.Sleep(time.Minute); len(store.Holes()) == 0 {
+		if elapse(time.Minute); len(store.Holes()) == 0 {
 			t.Fatal("what it cannot read would not be fetched")
 		}
 		failing.Store(false)
-		time.Sleep(time.Minute)
+		elapse(time.Minute)
 		if holes, _ := s.checkTruth(t, started{Store: store, state: state, live: live}); holes > 0 || store.Sound() != s.height() {
 			t.Errorf("the fault has passed, and it has the holes %v", store.Holes())
 		}
@@ -405,7 +405,7 @@ func TestProfilesThatAStartCannotReachComeBack(t *testing.T) {
 			return nil
 		})))
 		passed.Store(true)
-		time.Sleep(2 * scrubRetry)
+		elapse(2 * scrubRetry)
 		_, running := s.checkTruth(t, store)
 		must(t, store.Close())
 		after := s.start(t, fs)
