@@ -59,6 +59,8 @@ type Config struct {
 	Self   ledger.ValidatorID
 	// Timeout is the least wait for an answer, and Pause the least rest after a failure.
 	Timeout, Pause time.Duration
+	// Explore is how often it risks a task on the source that it has left alone for longest. Zero stands for Timeout.
+	Explore time.Duration
 	// Slack is how many times the typical answer's time it waits, if that is longer. Zero stands for 8.
 	Slack int
 
@@ -162,8 +164,8 @@ func (f *Fetcher) LastSent() time.Time { return f.lastSent }
 // Charge counts work against the pace, beyond the bytes of the answers. It earns no source anything.
 func (f *Fetcher) Charge(bytes int) { f.meter.toll += bytes }
 
-// patience follows the typical answer, and doubles while nothing comes at all: the slow link may be ours.
-func (f *Fetcher) patience() time.Duration {
+// Patience is how long it waits for an answer. That follows the typical answer, and doubles while nothing comes at all: the slow link may be ours.
+func (f *Fetcher) Patience() time.Duration {
 	timeout := f.config.Timeout
 	return min(max(timeout, time.Duration(cmp.Or(f.config.Slack, 8))*f.sources.typical), maxPatience*timeout) << min(f.late/(2*f.config.Window+2), 5)
 }
@@ -232,7 +234,7 @@ func (f *Fetcher) Step(now time.Time, pace int) {
 		a := f.attempt(now, t, peer)
 		bytes += a.prepaid
 		f.queue, f.lastSent, waiting = f.queue[1:], now, waiting+1
-		f.config.Host.Wake(a.due(f.patience()))
+		f.config.Host.Wake(a.due(f.Patience()))
 	}
 }
 
@@ -275,13 +277,13 @@ func (f *Fetcher) sourceFor(now time.Time, t *Task) *source {
 		return f.sources.poll(t)
 	}
 	retry := t.failures > 0
-	return f.sources.pick(now, t, retry, !retry && !f.config.Scouts && f.sources.mayExplore(now, f.config.Timeout))
+	return f.sources.pick(now, t, retry, !retry && !f.config.Scouts && f.sources.mayExplore(now, cmp.Or(f.config.Explore, f.config.Timeout)))
 }
 
 func (f *Fetcher) attempt(now time.Time, t *Task, peer *source) *attempt {
 	a := &attempt{task: t, number: f.config.Host.Ask(peer.id, t.Request), source: peer, sent: now, prepaid: f.size(t), hurried: t.Lingers && peer.silent}
 	if f.meter.owed += a.prepaid; f.config.Steady > 0 {
-		a.flow = inflow.Flow{Looked: now, LateAt: a.due(f.patience()), Arrived: f.config.Link.Arrived(peer.id), Credit: 2 * uint64(a.prepaid)}
+		a.flow = inflow.Flow{Looked: now, LateAt: a.due(f.Patience()), Arrived: f.config.Link.Arrived(peer.id), Credit: 2 * uint64(a.prepaid)}
 	}
 	t.race.Enter(f.config.Link, now, peer.id, a.number)
 	f.attempts = append(f.attempts, a)
@@ -309,7 +311,7 @@ func (f *Fetcher) hasWork() bool {
 
 // expire returns how many attempts are not overdue, and the bytes that those should bring.
 func (f *Fetcher) expire(now time.Time) (waiting, bytes int) {
-	patience, surplus := f.patience(), len(f.attempts)-f.config.Window-maxOverdue
+	patience, surplus := f.Patience(), len(f.attempts)-f.config.Window-maxOverdue
 	f.attempts = slices.DeleteFunc(f.attempts, func(a *attempt) bool {
 		if f.config.Steady > 0 {
 			a.flow.Advance(now, f.config.Link.Arrived(a.source.id), inflow.Pace{Bytes: f.config.Steady, Silence: 4 * f.config.Timeout})

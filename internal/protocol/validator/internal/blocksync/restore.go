@@ -5,6 +5,8 @@ import "github.com/tidewater-ledger/tidewater/proof"
 const (
 	// A replay costs about entryBytes for each entry. Each block's header, with the check of its votes, counts as blockWeight more.
 	entryBytes, blockWeight = 48, 8 << 10
+	// usualBlock is the cost that farBehind presumes of a block, which it takes for one round.
+	usualBlock = 512 << 10
 	// Each restoration in a row must spare four times as much as the last, up to mostRestorations of them.
 	mostRestorations = 8
 	// It doubles the refusals that force the next, up to so many times.
@@ -34,9 +36,12 @@ func (s *Syncer) farBehind() uint64 { return s.checkpointBytes()>>21 + s.env.Par
 // has ended, so each raises the bar for the next.
 func (s *Syncer) worthRestoring(head *proof.Header) bool {
 	own, position := s.state.Height(), s.state.Books().Position
-	if head.Checkpoint.Height <= own+s.farBehind()<<(2*s.restorations) {
+	if head.Checkpoint.Height <= own {
 		return false
 	}
-	perBlock := blockWeight + entryBytes*(max(head.Position, position)-position)/(head.Height-own)
-	return own == 0 || perBlock*(head.Checkpoint.Height-own) > s.checkpointBytes()<<(2*s.restorations)
+	spared, behind, round := head.Checkpoint.Height-own, head.Height-own, s.state.Epoch().Round
+	perBlock := blockWeight + entryBytes*(max(head.Position, position)-position)/behind
+	// A large fleet's blocks have several rounds each, and as many times the entries.
+	scale := max(min((max(head.Round, round)-round)/behind, perBlock/usualBlock), 1)
+	return scale*spared > s.farBehind()<<(2*s.restorations) && (own == 0 || perBlock*spared > s.checkpointBytes()<<(2*s.restorations))
 }

@@ -39,6 +39,22 @@ func TestAStateIsGivenUpOnlyForACheckpointThatIsSmallerThanTheBlocks(t *testing.
 	}
 }
 
+// The figures are those of 960 validators at 200,000 transfers a second, for a thirtieth of the accounts.
+func TestBlocksOfSeveralFullRoundsCountForAsMany(t *testing.T) {
+	sealer := testnet.New(testnet.Shape{EpochRounds: 1200, Edit: func(g *ledger.Genesis) { g.Processors[0].Accounts = 5_000_000 }}).Sealer()
+	sealer.Begin()
+	s := &Syncer{env: &env.Env{Params: sealer.State.Params()}, state: sealer.State}
+	for _, c := range []struct {
+		blocks, rounds, entries uint64
+		restores                bool
+	}{{600, 5, 50_000, true}, {200, 5, 50_000, false}, {600, 1, 50_000, false}, {600, 20, 5000, false}} {
+		head := &proof.Header{Height: c.blocks, Round: c.blocks * c.rounds, Position: c.blocks * c.entries, Checkpoint: proof.Checkpoint{Height: c.blocks}}
+		if s.worthRestoring(head) != c.restores {
+			t.Errorf("it is wrong about %+v", c)
+		}
+	}
+}
+
 func TestAFewLiarsCannotCauseOneRestorationAfterAnother(t *testing.T) {
 	n := testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) { g.Params.CheckpointEpochs = 1 }})
 	sealer := n.Sealer()
