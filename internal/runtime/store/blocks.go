@@ -126,14 +126,14 @@ func (file segmentFile) readEntry(e entry) (*proof.Block, error) {
 }
 
 // Height returns the height of the highest block that has been stored.
-func (s *Store) Height() uint64 {
+func (s *holdings) Height() uint64 {
 	s.blocks.mu.Lock()
 	defer s.blocks.mu.Unlock()
 	return s.blocks.height
 }
 
 // Holes implements catchup.Disk.
-func (s *Store) Holes() (holes []catchup.Span) {
+func (s *holdings) Holes() (holes []catchup.Span) {
 	c := s.blocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,7 +152,7 @@ func (s *Store) Holes() (holes []catchup.Span) {
 
 // Block returns the block at a height, which the caller must not change. It can be read as soon as it
 // has been appended.
-func (s *Store) Block(height uint64) (*proof.Block, error) {
+func (s *holdings) Block(height uint64) (*proof.Block, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
@@ -161,7 +161,7 @@ func (s *Store) Block(height uint64) (*proof.Block, error) {
 }
 
 // HeightOf returns the height of the block that holds a position.
-func (s *Store) HeightOf(position uint64) (uint64, error) {
+func (s *holdings) HeightOf(position uint64) (uint64, error) {
 	var candidates []*segment
 	absent := catchup.ErrFuture
 	s.blocks.mu.Lock()

@@ -8,10 +8,10 @@ import (
 var _ shares.Disk = (*Store)(nil)
 
 // Safe implements shares.Disk.
-func (s *Store) Safe() uint64 { return s.safe.value.Load() }
+func (s *stower) Safe() uint64 { return s.safe.value.Load() }
 
 // SetSafe implements shares.Disk. Only one goroutine may call it.
-func (s *Store) SetSafe(height uint64) error {
+func (s *stower) SetSafe(height uint64) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
@@ -19,7 +19,7 @@ func (s *Store) SetSafe(height uint64) error {
 }
 
 // Drop implements shares.Disk. It spares the blocks that any checkpoint needs, whatever it is told.
-func (s *Store) Drop(span catchup.Span) error {
+func (s *stower) Drop(span catchup.Span) error {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
 	held := s.Checkpoints()

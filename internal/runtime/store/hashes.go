@@ -13,17 +13,17 @@ import (
 // The tree of header hashes outlives the blocks. It is filled from them, and they are held to it.
 
 // HeaderHash implements catchup.Disk.
-func (s *Store) HeaderHash(height uint64) (_ canon.Hash, proved bool) {
+func (s *holdings) HeaderHash(height uint64) (_ canon.Hash, proved bool) {
 	return s.tree.find(hashtree.Leaf(height))
 }
 
 // LackedHashes implements catchup.Disk.
-func (s *Store) LackedHashes() []hashtree.Subtree {
+func (s *holdings) LackedHashes() []hashtree.Subtree {
 	return s.tree.openings(func(n hashtree.Node) bool { return s.tree.open[n].lacked })
 }
 
 // Hashes implements catchup.Disk.
-func (s *Store) Hashes(nodes []hashtree.Node) (hashes []canon.Hash, err error) {
+func (s *holdings) Hashes(nodes []hashtree.Node) (hashes []canon.Hash, err error) {
 	hashes = make([]canon.Hash, len(nodes))
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		hashes[i], err = s.tree.read(nodes[i])
@@ -32,7 +32,7 @@ func (s *Store) Hashes(nodes []hashtree.Node) (hashes []canon.Hash, err error) {
 }
 
 // keepHashes takes what has been fetched. Only the head can show which of it is true.
-func (s *Store) keepHashes(k *catchup.Keep) error {
+func (s *holdings) keepHashes(k *catchup.Keep) error {
 	offers := slices.Clip(k.Hashes)
 	for _, b := range k.Blocks {
 		offers = append(offers, hashtree.Named(b))
@@ -46,7 +46,7 @@ func (s *Store) keepHashes(k *catchup.Keep) error {
 }
 
 // ownHashes returns what the held blocks say of the tree. A node's children are named by its last block, and by the next.
-func (s *Store) ownHashes() hashtree.Source {
+func (s *holdings) ownHashes() hashtree.Source {
 	var named hashtree.Nodes
 	return func(parent hashtree.Node) (left, right canon.Hash) {
 		if _, right = named.Children(parent); right.IsZero() {
@@ -63,14 +63,14 @@ func (s *Store) ownHashes() hashtree.Source {
 
 // scrubHashes checks the tree wherever that is due, and fills it from the held blocks. The tree grows with the log's age even if
 // the blocks are pruned, so it takes one turn at a time, and the blocks do not wait for all of it.
-func (s *Store) scrubHashes() error {
+func (s *scrubber) scrubHashes() error {
 	end := time.Now().Add(scrubRetry)
 	goOn := func(hashtree.Node) bool { return time.Now().Before(end) && s.restScrub() }
 	return s.fail(s.tree.mend(s.tree.openings(func(hashtree.Node) bool { return true }), goOn, s.ownHashes()))
 }
 
 // saveHashes makes sure of the hashes of blocks that are about to be deleted.
-func (s *Store) saveHashes(doomed []*segment) error {
+func (s *holdings) saveHashes(doomed []*segment) error {
 	if len(doomed) == 0 {
 		return nil
 	}
@@ -90,7 +90,7 @@ func (s *Store) saveHashes(doomed []*segment) error {
 
 // checkBelowHoles stops the store if a block below a hole is not the head's ancestor. The scrub ties those below it to that one.
 // It remembers the heights whose hashes it has compared, since the others' may yet be fetched.
-func (s *Store) checkBelowHoles(compared map[uint64]bool) {
+func (s *scrubber) checkBelowHoles(compared map[uint64]bool) {
 	for _, hole := range s.Holes() {
 		height, g := s.blocks.nextHeld(hole.First - 1)
 		if height != hole.First-1 || g == nil || compared[height] || s.tentative.value.Load() != 0 {

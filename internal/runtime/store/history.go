@@ -6,7 +6,7 @@ import (
 )
 
 // keepBlocks stores fetched blocks. They count as held only once they are durable.
-func (s *Store) keepBlocks(blocks []*proof.Block) error {
+func (s *stower) keepBlocks(blocks []*proof.Block) error {
 	// A start believes the last segment that lists a block, so a repair must come after the damaged copy.
 	if s.history != nil && s.blocks.listedAfter(s.history.segment, blocks) {
 		if err := s.endHistory(); err != nil {
@@ -33,7 +33,7 @@ func (s *Store) keepBlocks(blocks []*proof.Block) error {
 }
 
 // beginTentative sets apart the blocks that are fetched from now on, in place of any that were set apart before.
-func (s *Store) beginTentative() error {
+func (s *stower) beginTentative() error {
 	if err := s.endHistory(); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (s *Store) beginTentative() error {
 
 // dropTentative deletes the blocks of a restoration that was not finished. They may be of a log that retired keys made
 // up, and nothing would tell them from true ones once another checkpoint had been restored above them.
-func (s *Store) dropTentative() error {
+func (s *stower) dropTentative() error {
 	if first := s.tentative.value.Load(); first != 0 {
 		if err := s.blocks.dropHistory(first); err != nil {
 			return err
@@ -54,7 +54,7 @@ func (s *Store) dropTentative() error {
 	return s.tentative.end()
 }
 
-func (s *Store) beginHistory() (err error) {
+func (s *stower) beginHistory() (err error) {
 	if s.history == nil {
 		if s.history, err = newWriter(s.blocks.dir, s.blocks.nextNumber(), historySeries, label{}, new(wal.Live)); err == nil {
 			s.blocks.begin(s.history.segment)
@@ -63,7 +63,7 @@ func (s *Store) beginHistory() (err error) {
 	return err
 }
 
-func (s *Store) settleHistory(entries []entry) error {
+func (s *stower) settleHistory(entries []entry) error {
 	w := s.history
 	if err := w.flush(); err != nil {
 		return err
@@ -78,7 +78,7 @@ func (s *Store) settleHistory(entries []entry) error {
 	return nil
 }
 
-func (s *Store) endHistory() error {
+func (s *stower) endHistory() error {
 	w := s.history
 	if s.history = nil; w == nil {
 		return nil

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -107,8 +106,8 @@ func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err err
 	if _, err := root.fs.Stat(root.join("log")); err != nil {
 		return nil, fmt.Errorf("it is not a validator's data_dir: %w", err)
 	}
-	other := &Store{log: slog.New(slog.DiscardHandler), stopped: make(chan struct{})}
-	if err := cmp.Or(other.network.open(root, "network"), other.open(other, root, "volumes")); err != nil {
+	other := newStore(Options{})
+	if err := cmp.Or(other.network.open(root, "network"), other.open(&other.holdings.health, root, "volumes")); err != nil {
 		return nil, err
 	}
 	if marked := other.network.value.Load(); marked != 0 && marked != markOf(founding) {

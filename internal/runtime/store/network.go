@@ -92,7 +92,7 @@ func (l *lineage) admit(b *proof.Block, in string) error {
 }
 
 // checkAbove stops the store if a block that is sealed after damage has set the state back is not of the log that is stored from there on.
-func (s *Store) checkAbove(b *proof.Block) error {
+func (s *holdings) checkAbove(b *proof.Block) error {
 	height, g := s.blocks.nextHeld(b.Header.Height)
 	if g == nil || s.tentative.value.Load() != 0 {
 		return nil

@@ -42,14 +42,14 @@ func openedBy(b *proof.Block, books *ledger.Books) (order []wire.PageID, added m
 
 // reopening writes the profiles of pages that no peer has given again, from the blocks that opened their accounts. It lasts for one patrol.
 type reopening struct {
-	*Store
+	*holdings
 	books   *ledger.Books
 	lacking map[wire.PageID]bool // true once it has been written to
 }
 
-func (s *Store) newReopening() reopening {
+func (s *scrubber) newReopening() reopening {
 	_, books := s.profiles.sum(wire.PageID{})
-	r := reopening{s, books, map[wire.PageID]bool{}}
+	r := reopening{s.holdings, books, map[wire.PageID]bool{}}
 	for i := range books.Books {
 		for number := range books.Books[i].Profiles {
 			if id := (wire.PageID{Book: uint16(i), Number: uint32(number)}); s.profiles.partial(id) {

@@ -144,7 +144,7 @@ func (p *profiles) mended(spare func(wire.PageID) bool) bool {
 }
 
 // PageHash implements catchup.Disk.
-func (s *Store) PageHash(id wire.PageID) canon.Hash {
+func (s *holdings) PageHash(id wire.PageID) canon.Hash {
 	p := s.profiles
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -155,7 +155,7 @@ func (s *Store) PageHash(id wire.PageID) canon.Hash {
 }
 
 // Page implements catchup.Disk.
-func (s *Store) Page(id wire.PageID, count int) ([][]byte, error) {
+func (s *holdings) Page(id wire.PageID, count int) ([][]byte, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}

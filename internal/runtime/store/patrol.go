@@ -16,7 +16,7 @@ const (
 
 // patrol reads every block and page from the disk again and again, so that rot becomes a hole while others still have copies.
 // A read notes for itself what it finds damaged, or cannot read.
-func (s *Store) patrol() {
+func (s *scrubber) patrol() {
 	for s.pause(patrolPause); s.Err() == nil; s.pause(patrolPause) {
 		s.tree.doubtIfChecked() // the scrub does the reading
 		var last *segment
@@ -44,4 +44,4 @@ func (s *Store) patrol() {
 	}
 }
 
-func (s *Store) restPatrol(bytes int) { s.pause(time.Duration(bytes) * time.Second / patrolPace) }
+func (s *scrubber) restPatrol(bytes int) { s.pause(time.Duration(bytes) * time.Second / patrolPace) }

@@ -15,7 +15,7 @@ type Newest struct {
 }
 
 // Newest needs a write-ahead log that has a Floor, and that no Load has continued.
-func (s *Store) Newest() (Newest, error) {
+func (s *journal) Newest() (Newest, error) {
 	dir, g := s.blocks.dir, s.blocks.newest
 	info, err := dir.fs.Stat(dir.join(g.name()))
 	if err != nil {
@@ -25,14 +25,14 @@ func (s *Store) Newest() (Newest, error) {
 }
 
 // Synced returns how far the write-ahead log is durable, after Load. No later Newest of this folder ends below that.
-func (s *Store) Synced() (segment, offset uint64) {
+func (s *journal) Synced() (segment, offset uint64) {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()
 	return s.wal.active.number, uint64(s.wal.active.durable)
 }
 
 // Distrust withdraws the Floor that Open found, before Load. The start's first write then makes that durable.
-func (s *Store) Distrust() {
+func (s *journal) Distrust() {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()
 	s.wal.live.Apply(new(wal.Lost))

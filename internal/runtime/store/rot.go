@@ -13,7 +13,7 @@ import (
 // Rot in complete checkpoints. Once the log is pruned they are the only way to a state, and a stalled log makes no new ones.
 
 // patrolCheckpoints has its own rounds, since one over the blocks can take days.
-func (s *Store) patrolCheckpoints() {
+func (s *scrubber) patrolCheckpoints() {
 	for s.pause(checkpointPause); s.Err() == nil; s.pause(checkpointPause) {
 		for _, span := range s.Checkpoints() {
 			s.checkCheckpoint(span)
@@ -21,7 +21,7 @@ func (s *Store) patrolCheckpoints() {
 	}
 }
 
-func (s *Store) checkCheckpoint(span catchup.Span) {
+func (s *scrubber) checkCheckpoint(span catchup.Span) {
 	c, m, name := s.checkpoints, new(chain.Manifest), fmt.Sprintf(manifestName, span.First, span.Last)
 	c.dir.uncache(name)
 	c.dir.uncache(fmt.Sprintf(chunksName, span.First))
@@ -53,7 +53,7 @@ func goneIfLost(err error) error {
 }
 
 // mendManifest writes a lost manifest again if it is still in memory. Otherwise its checkpoint no longer counts, so that it cannot displace the other.
-func (s *Store) mendManifest(span catchup.Span) {
+func (s *scrubber) mendManifest(span catchup.Span) {
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
 	c := s.checkpoints
@@ -76,7 +76,7 @@ func (c *checkpoints) unlist(from uint64, index int) {
 }
 
 // DamagedChunks implements catchup.Disk.
-func (s *Store) DamagedChunks() []catchup.DamagedChunk {
+func (s *holdings) DamagedChunks() []catchup.DamagedChunk {
 	c := s.checkpoints
 	c.mu.Lock()
 	defer c.mu.Unlock()

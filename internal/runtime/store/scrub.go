@@ -20,6 +20,13 @@ const (
 	scrubRetry = 5 * time.Second
 )
 
+// scrubber reads the folder back: once after a start, and from then on in patrols.
+type scrubber struct {
+	*holdings
+	flush func() error
+	scrub scrub
+}
+
 // scrub reads back what was on the disk at the start. Until then only an index says that a block or a page is there,
 // and the files may have been cut short, restored badly or left to rot. Reading turns damage into a hole, which the replica
 // repairs. Nothing of this is remembered across a start, so a start cannot hide damage that an earlier process had found.
@@ -36,7 +43,7 @@ type scrub struct {
 }
 
 // Unchecked returns how many blocks, at most, and how many pages of profiles have yet to be read back.
-func (s *Store) Unchecked() (blocks uint64, pages int) {
+func (s *scrubber) Unchecked() (blocks uint64, pages int) {
 	s.scrub.mu.Lock()
 	defer s.scrub.mu.Unlock()
 	if unread := s.scrub.blocks; s.scrub.begun && unread.First <= unread.Last {
@@ -47,7 +54,7 @@ func (s *Store) Unchecked() (blocks uint64, pages int) {
 
 // Checked reports whether all has been read back since Load, no block has been found damaged since a given time, and
 // every damaged page has been replaced durably, unless it is spare. Whether a block that is gone is still wanted is for the replica to say.
-func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
+func (s *scrubber) Checked(since time.Time, spare func(wire.PageID) bool) bool {
 	s.scrub.mu.Lock()
 	done := s.scrub.begun && s.scrub.blocks.First > s.scrub.blocks.Last && s.scrub.pages == 0
 	s.scrub.mu.Unlock()
@@ -58,7 +65,7 @@ func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
 }
 
 // Sound returns the height up to which every block is held, and has been written or read back by this process.
-func (s *Store) Sound() uint64 {
+func (s *scrubber) Sound() uint64 {
 	height := s.Height()
 	s.scrub.mu.Lock()
 	if unread := s.scrub.blocks; !s.scrub.begun {
@@ -73,7 +80,7 @@ func (s *Store) Sound() uint64 {
 	return height
 }
 
-func (s *Store) startScrub(own lineage) {
+func (s *scrubber) startScrub(own lineage) {
 	pages := s.profiles.indexed()
 	blocks := catchup.Span{First: 1, Last: s.Height()}
 	s.scrub.update(func() { s.scrub.begun, s.scrub.blocks, s.scrub.pages = true, blocks, len(pages) })
@@ -93,7 +100,7 @@ func (s *Store) startScrub(own lineage) {
 				s.log.Warn("part of the disk cannot be read, and this validator is not complete until it can", "error", err)
 			}
 			if s.profiles.unsettled.Load() > 0 {
-				_ = s.Flush() // Failed reports it
+				_ = s.flush() // Failed reports it
 			}
 			s.pause(scrubRetry) // even if all has been read, since a read can fail at any time
 		}
@@ -113,7 +120,7 @@ func undecided(err error) bool {
 
 // scrubBlocks goes oldest first, since an archive's claim begins at block 1. It returns a span that covers
 // the blocks that it could not read, and why it could not read the first.
-func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, failure error) {
+func (s *scrubber) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, failure error) {
 	left = catchup.Span{First: 1}
 	var last *segment
 	for height := span.First; ; height++ {
@@ -147,7 +154,7 @@ func (s *Store) scrubBlocks(span catchup.Span, own lineage) (left catchup.Span, 
 
 // scrubHoles returns to the blocks whose reads have failed. They are being fetched, but a fault that all copies met
 // leaves nobody to fetch them from.
-func (s *Store) scrubHoles() (failure error) {
+func (s *scrubber) scrubHoles() (failure error) {
 	s.blocks.mu.Lock()
 	unread := s.blocks.unread
 	s.blocks.unread, s.blocks.retrying = nil, len(unread) > 0
@@ -172,7 +179,7 @@ func (s *Store) scrubHoles() (failure error) {
 }
 
 // scrubPages returns the pages that it could not read, and why it could not read the last.
-func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure error) {
+func (s *scrubber) scrubPages(pages []wire.PageID) (left []wire.PageID, failure error) {
 	for _, id := range pages {
 		if err := s.profiles.check(id); undecided(err) {
 			left, failure = append(left, id), err
@@ -187,7 +194,7 @@ func (s *Store) scrubPages(pages []wire.PageID) (left []wire.PageID, failure err
 }
 
 // resumPages returns to the pages that could not be read when they had to be summed.
-func (s *Store) resumPages() (failure error) {
+func (s *scrubber) resumPages() (failure error) {
 	p := s.profiles
 	s.keeping.Lock()
 	failure = p.measure()
@@ -208,7 +215,7 @@ func (s *Store) resumPages() (failure error) {
 }
 
 // restScrub rests if that is due, and reports whether to go on.
-func (s *Store) restScrub() bool {
+func (s *scrubber) restScrub() bool {
 	if now := time.Now(); now.Sub(s.scrub.woke) >= scrubBurst {
 		s.scrub.job.Did(s.scrub.woke, now)
 		for rest := min(now.Sub(s.scrub.woke), 10*scrubBurst); rest > 0 && s.Err() == nil; rest = s.scrub.job.Due(now).Sub(now) {
@@ -218,13 +225,6 @@ func (s *Store) restScrub() bool {
 		s.scrub.woke = now
 	}
 	return s.Err() == nil
-}
-
-func (s *Store) pause(d time.Duration) {
-	select {
-	case <-s.stopped:
-	case <-time.After(d):
-	}
 }
 
 // nextHeld returns the first block from a height on that a segment has, and that segment, or nil.

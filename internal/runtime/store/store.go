@@ -38,7 +38,6 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/format"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -69,45 +68,41 @@ type Options struct {
 	Budget *spare.Budget
 }
 
-// Store is safe for concurrent use.
+// Store is safe for concurrent use. It opens, loads and closes a folder, and has four parts for the rest. None of those can reach the Store.
 type Store struct {
-	log          *slog.Logger
-	segmentBytes int64
-	segmentSpan  time.Duration
-	prepare      func(balances [][]int64)
-	lock         io.Closer
-	begin        func() error // calls recover, once
-	self         uint64       // the mark of Options.Owner, or zero
-
-	root         folder
-	order        mark
-	network      mark
-	owner        mark
-	labelled     label     // the newest segment of the write-ahead log, as Open found it
-	voted        time.Time // likewise
-	pruned       mark
-	prunedFleet  mark
-	tentative    tentativeMark
-	safe         mark
-	archive      mark
+	*holdings
+	journal
+	stower
+	scrubber
 	shelf        // of history
 	profileShelf shelf
-	protocol     protocolMark
-	blocks       *catalog
-	tree         tree
-	wal          walHead
-	history      *writer // for fetched blocks; nil until there are some
-	checkpoints  *checkpoints
-	profiles     *profiles
-	scrub        scrub
-	loaded       loaded
-	queue        queue
-	keeping      sync.Mutex // held while writing anything but the write-ahead log
 
+	prepare func(balances [][]int64)
+	lock    io.Closer
+	root    folder
+	order   mark
+	network mark
+	loaded  loaded
+}
+
+// holdings is what the folder has, and answers all reads. The other parts share it.
+type holdings struct {
+	health
+	log          *slog.Logger
+	segmentBytes int64
+	self         uint64 // the mark of Options.Owner, or zero
+
+	owner       mark
+	tentative   tentativeMark
+	protocol    protocolMark
+	blocks      *catalog
+	tree        tree
+	checkpoints *checkpoints
+	profiles    *profiles
+
+	begin      func() error // makes a start's first writes, once
+	keeping    sync.Mutex   // held while writing anything but the write-ahead log
 	background sync.WaitGroup
-	stopOnce   sync.Once
-	stopped    chan struct{}
-	err        error // set before stopped is closed
 }
 
 var _ catchup.Disk = (*Store)(nil)
@@ -139,16 +134,15 @@ func Open(dir string, options Options) (*Store, error) {
 	return s, err
 }
 
-func open(path string, options Options) (*Store, error) {
-	root := folder{cmp.Or(options.FS, disk.OS), path, new(sync.Map)}
-	err := root.make()
-	if err != nil {
-		return nil, err
+// newStore joins the parts, which know of no folder yet.
+func newStore(options Options) *Store {
+	held := &holdings{
+		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
 	}
-	s := &Store{
-		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), stopped: make(chan struct{}),
-		segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes), segmentSpan: options.SegmentSpan,
-	}
+	s := &Store{holdings: held, journal: journal{holdings: held, segmentSpan: options.SegmentSpan}}
+	s.stower.holdings, s.stower.votes = held, &s.journal
+	s.scrubber.holdings, s.scrubber.flush = held, s.Flush
+	s.stopped, s.onStop = make(chan struct{}), s.queue.wake
 	if options.Owner != nil {
 		s.self = uint64(*options.Owner) + 1
 	}
@@ -160,6 +154,16 @@ func open(path string, options Options) (*Store, error) {
 		s.prepare = func([][]int64) {}
 	}
 	s.queue.changed.L = &s.queue.mu
+	return s
+}
+
+func open(path string, options Options) (*Store, error) {
+	root := folder{cmp.Or(options.FS, disk.OS), path, new(sync.Map)}
+	err := root.make()
+	if err != nil {
+		return nil, err
+	}
+	s := newStore(options)
 	if s.lock, err = root.fs.Lock(root.join("lock")); err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is another validator using it? %w", path, err)
 	}
@@ -190,7 +194,7 @@ func (s *Store) read(root folder) (err error) {
 			s.log.Warn("a file cannot be read, and is kept", "file", root.join(name), "error", err)
 		}
 	}
-	if err := cmp.Or(s.tentative.read(root), s.open(s, root, "volumes"), s.profileShelf.open(s, root, "coded-profiles")); err != nil {
+	if err := cmp.Or(s.tentative.read(root), s.open(&s.holdings.health, root, "volumes"), s.profileShelf.open(&s.holdings.health, root, "coded-profiles")); err != nil {
 		return err
 	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
@@ -238,45 +242,6 @@ func (s *Store) recover(root folder) error {
 // Space returns how many bytes of the disk the store may still use, and the disk's size.
 func (s *Store) Space() (free, total uint64, err error) {
 	return s.blocks.dir.fs.Space(s.blocks.dir.path)
-}
-
-// Failed is closed once a write has failed, and after Close. The process should then stop.
-func (s *Store) Failed() <-chan struct{} { return s.stopped }
-
-// Err says why Failed is closed, or returns nil.
-func (s *Store) Err() error {
-	select {
-	case <-s.stopped:
-		return s.err
-	default:
-		return nil
-	}
-}
-
-// fail stops the store for good unless err is nil. Trying again would be wrong: after a failed fsync the
-// kernel may have dropped the data, and the next fsync then succeeds.
-func (s *Store) fail(err error) error {
-	if err == nil {
-		return nil
-	}
-	s.stop(fmt.Errorf("the disk failed or is full: %w", err))
-	return s.err
-}
-
-// stopIfUnknown stops the store if a read has met an unknown format, before anything is fetched over it or pruned.
-func (s *Store) stopIfUnknown(err error) error {
-	if unknown := format.Refusal(err); unknown != nil {
-		s.stop(unknown)
-	}
-	return err
-}
-
-func (s *Store) stop(err error) {
-	s.stopOnce.Do(func() {
-		s.err = err
-		close(s.stopped)
-		s.queue.wake()
-	})
 }
 
 // Close writes out what it can, and unlocks the directory. It returns the failure, if there was one.

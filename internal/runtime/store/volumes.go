@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
 // volumesInFolder keeps folders small, so that a start lists little however long the log is.
@@ -20,7 +22,7 @@ const volumesInFolder = 4096
 // shelf is coded history, or coded profiles: each volume's descriptor, with this validator's share. A volume has a file of its own until
 // it is bound into a tome. Nothing of them stays in memory.
 type shelf struct {
-	health health
+	health *health
 	dir    folder
 	groups []string // the folders that the start found
 	count  atomic.Uint64
@@ -28,15 +30,8 @@ type shelf struct {
 	tomes  tomes
 }
 
-// health is all that a shelf needs of its store.
-type health interface {
-	Err() error
-	fail(error) error
-	stopIfUnknown(error) error
-}
-
 // open finds the highest volume.
-func (h *shelf) open(s health, root folder, name string) error {
+func (h *shelf) open(s *health, root folder, name string) error {
 	dir, names, err := root.sub(name)
 	h.health, h.dir = s, dir
 	h.count.Store(h.tomes.list(names))
@@ -196,4 +191,9 @@ func (s *Store) DoubtTomes() (err error) {
 		}
 	}
 	return err
+}
+
+// Checked is the scrubber's, and not the shelf's method of that name.
+func (s *Store) Checked(since time.Time, spare func(wire.PageID) bool) bool {
+	return s.scrubber.Checked(since, spare)
 }

@@ -4,9 +4,19 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 )
+
+// journal writes the write-ahead log, on its caller's goroutine.
+type journal struct {
+	*holdings
+	segmentSpan time.Duration
+	wal         walHead
+	labelled    label     // the newest segment, as Open found it
+	voted       time.Time // likewise
+}
 
 // walHead is the write-ahead log's newest segment.
 type walHead struct {
@@ -19,7 +29,7 @@ type walHead struct {
 }
 
 // readWAL takes what is live from the newest segment.
-func (s *Store) readWAL() error {
+func (s *journal) readWAL() error {
 	head, newest := &s.wal, s.blocks.newest
 	if head.series, head.label.owner = walSeries, s.self; newest == nil {
 		return nil
@@ -53,7 +63,7 @@ func (s *Store) readWAL() error {
 	return nil
 }
 
-func (s *Store) beginSegment() error {
+func (s *journal) beginSegment() error {
 	head := &s.wal
 	next, err := newWriter(s.blocks.dir, s.blocks.nextNumber(), head.series, head.label, &head.live)
 	if err != nil {
@@ -67,7 +77,7 @@ func (s *Store) beginSegment() error {
 
 // Append adds records to the write-ahead log. They are not durable until Sync. A block at or below the highest
 // fills a hole, or is ignored.
-func (s *Store) Append(records ...wal.Record) error {
+func (s *journal) Append(records ...wal.Record) error {
 	if err := s.begin(); err != nil {
 		return err
 	}
@@ -92,7 +102,7 @@ func (s *Store) Append(records ...wal.Record) error {
 	return nil
 }
 
-func (s *Store) appendRecord(record wal.Record) error {
+func (s *journal) appendRecord(record wal.Record) error {
 	if sealed, ok := record.(*wal.Sealed); ok {
 		return s.appendBlock(sealed)
 	}
@@ -115,7 +125,7 @@ func (s *Store) appendRecord(record wal.Record) error {
 	return s.rotate()
 }
 
-func (s *Store) appendBlock(sealed *wal.Sealed) error {
+func (s *journal) appendBlock(sealed *wal.Sealed) error {
 	head, b := &s.wal, sealed.Block
 	if b.Header.Height <= head.live.Height {
 		if err := s.checkAbove(b); err != nil || s.blocks.holds(b.Header.Height) {
@@ -136,7 +146,7 @@ func (s *Store) appendBlock(sealed *wal.Sealed) error {
 }
 
 // rotate ends the active segment. A crash finds either it or the next as the newest, and both say the same.
-func (s *Store) rotate() error {
+func (s *journal) rotate() error {
 	old := s.wal.active
 	if err := s.syncHeld(); err != nil {
 		return err
@@ -152,7 +162,7 @@ func (s *Store) rotate() error {
 }
 
 // Sync makes every record that was appended before the call durable. Appends may go on meanwhile.
-func (s *Store) Sync() error {
+func (s *journal) Sync() error {
 	head := &s.wal
 	head.mu.Lock()
 	w := head.active
@@ -173,7 +183,7 @@ func (s *Store) Sync() error {
 
 // Uncache drops old log from the page cache. It is seldom read, and would have every write wait for a fresh page.
 // That can take a millisecond, so the caller does it after the votes that waited for Sync have left.
-func (s *Store) Uncache() {
+func (s *journal) Uncache() {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()
 	if w := s.wal.active; s.Err() == nil && w != nil && w.durable > w.uncached+2*cachedBytes {
@@ -182,7 +192,7 @@ func (s *Store) Uncache() {
 	}
 }
 
-func (s *Store) syncHeld() error {
+func (s *journal) syncHeld() error {
 	w := s.wal.active
 	if err := s.syncFile(w); err != nil {
 		return err
@@ -191,7 +201,7 @@ func (s *Store) syncHeld() error {
 }
 
 // syncFile lets one sync run at a time, because the kernel reports a lost write to only one of them.
-func (s *Store) syncFile(w *writer) error {
+func (s *journal) syncFile(w *writer) error {
 	w.syncing.Lock()
 	defer w.syncing.Unlock()
 	if err := s.Err(); err != nil || w.closed { // it was synced before it was closed
@@ -201,7 +211,7 @@ func (s *Store) syncFile(w *writer) error {
 }
 
 // Live returns what matters of the records so far.
-func (s *Store) Live() wal.Live {
+func (s *journal) Live() wal.Live {
 	s.wal.mu.Lock()
 	defer s.wal.mu.Unlock()
 	live := s.wal.live

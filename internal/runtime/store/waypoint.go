@@ -53,7 +53,7 @@ func (w *waypoint) Code(c *canon.Codec) {
 }
 
 // dueWaypoint returns a waypoint at the end of the write-ahead log, or nil if the last is near enough.
-func (s *Store) dueWaypoint() *waypoint {
+func (s *journal) dueWaypoint() *waypoint {
 	head := &s.wal
 	head.mu.Lock()
 	defer head.mu.Unlock()
@@ -75,7 +75,7 @@ func (s *Store) dueWaypoint() *waypoint {
 	return w
 }
 
-func (s *Store) keepWaypoint() error {
+func (s *journal) keepWaypoint() error {
 	w := s.dueWaypoint()
 	if w == nil {
 		return nil
