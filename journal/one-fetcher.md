@@ -13,7 +13,7 @@ Checkpoints, profiles, old blocks, hashes and polls use it.
 |---|---|
 | Rank by bytes for each second, over all of a source's answers | Not built: a liar could serve well at first, and live on that |
 | One ranking for all of a validator's fetchers | Not built: an archive is the best source of old blocks and no better than others for chunks |
-| Move `blocksync` too | Not done. It asks for a height that may not exist yet, an empty answer is news to it, and it chooses among neighbours by what they say of themselves |
+| Move `blocksync` too | Done later only for [reading ahead](returning-regions.md). It asks for a height that may not exist yet, an empty answer is news to it, and it chooses among neighbours by what they say of themselves |
 | Move `spread` too | No: it has tens of milliseconds, and one that lacks a batch does not answer |
 
 `TestAThirdOfTheSourcesCostLittleWhateverTheyDo` gives a third of the sources four kinds of fault. Each may cost a fifth of the time.
