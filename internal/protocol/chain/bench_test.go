@@ -74,15 +74,25 @@ func steps(state *chain.State, data []byte) []func() error {
 }
 
 // BenchmarkPayment gives what one payment costs a voting validator, as a plain transfer or as a hold with its
-// acceptance. An instant one also has a linked claim and a memo. It decodes the batches, checks their signatures, executes them ahead of the header, commits, and encodes
+// acceptance. A limited one is a transfer whose processor has both limits. An instant one also has a linked claim and a memo. It decodes the batches, checks their signatures, executes them ahead of the header, commits, and encodes
 // the results for its disk. If the guess is wrong, it also takes all of that work back and executes it again.
 // A validator that some processor follows must also cut the block's credits, which is counted apart. So is, again, what is left to do once the draft has come.
 // Blocks have a tenth of a second of 200,000 payments a second, and about 80,000 holds are open.
 func BenchmarkPayment(b *testing.B) {
-	for _, form := range []string{"transfer", "hold", "hold-with-terms", "instant"} {
+	for _, form := range []string{"transfer", "limited", "hold", "hold-with-terms", "instant"} {
 		s := testnet.New(fullSize).Sealer()
 		payers := &payers{sealer: s, traffic: s.Traffic(1), random: rand.New(rand.NewPCG(1, 1)), form: form}
 		state := chain.New(s.Network.Roster, s.Network.Scheme)
+		if form == "limited" {
+			payers.form = "transfer"
+			var a ledger.Amendment
+			for p := range ledger.ProcessorID(60) {
+				a.Limits = append(a.Limits, ledger.LimitChange{Processor: p, Limits: ledger.Limits{LargestPayment: 1 << 40, DailyOutflow: 1 << 60}})
+			}
+			if s.Seal(s.Writer(0).Bundle(s.Network.Approve(s.Network.Roster, payers.traffic.Key(), &a))); s.State.Books().Pending.Limits(0) == (ledger.Limits{}) {
+				b.Fatal("no limits are set")
+			}
+		}
 		for range 2 * answerDelay {
 			payers.seal()
 		}
