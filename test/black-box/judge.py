@@ -14,7 +14,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 from net import quorum, tolerated
 
-IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 31), ("A", 6), ("O", 10), ("I", 12), ("C", 5), ("N", 6), ("K", 7), ("U", 6), ("E", 3))
+IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 31), ("A", 6), ("O", 10), ("I", 12), ("C", 6), ("N", 6), ("K", 7), ("U", 6), ("E", 3))
        for n in range(1, count + 1)]
 STALE, SILENT, SKEW, HEALED = 10, 20, 2, 60  # seconds: an old balance, a silent stream, the log's clock, a commit after healing
 TREASURY = "65535:0"
@@ -63,12 +63,14 @@ def contents(kind, x):
         return kind, int(x["hold"])
     if kind in ("embargo", "lift"):
         return kind, x.get("account") or x["to"]
-    return (kind, x.get("account") or x["from"]) if kind in ("freeze", "unfreeze") else (kind,)
+    if kind == "permit":
+        return kind, x["from"], x["to"], x["amount"]
+    return (kind, x.get("account") or x["from"]) if kind in ("freeze", "unfreeze", "close", "reopen") else (kind,)
 
 
 def asked(op, x):
     kind = {"transfers": "transfer", "resolutions": x.get("action"), "freezes": "freeze" if x.get("frozen") else "unfreeze", "accounts": "open",
-            "issues": "issue", "redemptions": "redeem",
+            "issues": "issue", "redemptions": "redeem", "permits": "permit", "closures": "reopen" if x.get("reopen") else "close",
             "embargoes": "embargo" if x.get("frozen") else "lift"}[op]
     return contents(kind, x)
 
@@ -103,6 +105,7 @@ class Judge:
         self.by_key, self.events, self.opened = {}, defaultdict(list), {}
         self.suspended, self.embargoed, self.frozen, self.returned = set(), set(), set(), Counter()
         self.controls = defaultdict(dict)  # by processor and position: what an event that moves no money must have
+        self.closed, self.permits, self.largest = set(), {}, {}  # only a processor's own permits are sent
         self.returns, self.issued = defaultdict(list), 0
         self.decrees = {x["position"]: x for x in self.lines["decree"]}  # what each amendment was proposed to do
         self.lives, self.moves = {}, defaultdict(list)  # each hold's end; each processor's sums
@@ -153,7 +156,9 @@ class Judge:
             return {"expired"}
         balance, _, frozen = self.of(e["from"])
         reasons = {"expired": 0 < nanos(e["hold_until"]) <= e["ns"], "unknown_account": not (exists(e["from"]) and exists(e["to"])),
-                   "account_frozen": frozen, "insufficient_funds": balance - spent[e["from"]] < int(e["amount"]), "same_account": e["from"] == e["to"],
+                   "account_closed": bool(self.closed & {e["from"], e["to"]}), "over_payment_limit": 0 < self.largest.get(e["processor"], 0) < int(e["amount"]),
+                   "account_frozen": frozen and (e["from"] in self.embargoed or self.permits.get(e["from"]) != (e["to"], e["amount"])),
+                   "insufficient_funds": balance - spent[e["from"]] < int(e["amount"]), "same_account": e["from"] == e["to"],
                    "suspended": bool(self.suspended & {owner(e["from"]), owner(e["to"])})}
         quota = {"over_quota"} if e["hold_until"] and e["processor"] == 3 else set()
         return {r for r in reasons if reasons[r]} or {"held" if e["hold_until"] else "posted"} | quota
@@ -192,6 +197,8 @@ class Judge:
                 self.returns[int(e["returns"])].append(e)
                 self.check("P23 P25 I5", paid and paid["outcome"] == "posted" == outcome and not paid["returns"] and (paid["from"], paid["to"]) == (e["to"], e["from"])
                            and self.returned[e["returns"]] <= int(paid["amount"]), lambda: f"{self.returned[e['returns']]} in all was returned by {e} of {paid}")
+            if outcome in MOVED:
+                self.permits.pop(e["from"], None)
             if outcome == "posted":
                 self.move(e, e["from"], -amount)
                 self.move(e, e["to"], amount)
@@ -219,7 +226,10 @@ class Judge:
                 self.move(e, hold["from"], 0 if kind == "accept" else amount, -amount)
                 if kind == "accept":
                     self.move(e, hold["to"], amount)
+        elif kind in ("close", "reopen", "permit"):
+            self.control(e)
         elif kind in ("freeze", "unfreeze") and outcome == "posted":
+            self.permits.pop(e["from"], None)
             (self.frozen.add if kind == "freeze" else self.frozen.discard)(e["from"])
             self.move(e, e["from"], frozen=e["from"] in self.frozen | self.embargoed)
         elif kind in ("embargo", "lift") and outcome == "posted":
@@ -230,6 +240,7 @@ class Judge:
                 self.controls[p][e["position"]] = {"kind": kind, "to": e["to"]}
         elif kind == "amend" and outcome == "posted" and (decree := self.decrees.get(e["position"])):
             before, self.suspended = self.suspended, self.suspended - set(decree["reinstate"]) | set(decree["suspend"])
+            self.largest |= dict(decree.get("largest", []))
             for p in before ^ self.suspended:
                 self.controls[p][e["position"]] = {"kind": kind, "to": f"{p}:0", "suspended": p in self.suspended}
         elif kind == "open" and outcome == "posted":
@@ -238,6 +249,24 @@ class Judge:
         if kind in PAYMENTS and outcome in MOVED:
             for p in {owner(e["from"]), owner(e["to"])}:
                 self.events[p].append(e["position"])
+
+    def control(self, e: dict) -> None:
+        """A closure, a reopening or a permit. Each is an event of its processor."""
+        kind, account = e["kind"], e["from"]
+        if kind == "permit":
+            want = "posted" if account in self.frozen else "unauthorized"
+        elif kind == "reopen":
+            want = "posted" if account in self.closed else "invalid"
+        else:
+            busy = any(self.of(account)[:2]) or any(hold["to"] == account for hold in self.holds.values())
+            want = "account_closed" if account in self.closed else "not_empty" if busy else "closed"
+        if not self.check("C6", e["outcome"] == want, f"position {e['position']} should be {want}: {e}") or want not in ("posted", "closed"):
+            return
+        self.controls[e["processor"]][e["position"]] = {"kind": kind, "from": account, "to": e["to"] or account}
+        if kind == "permit":
+            self.permits[account] = e["to"], e["amount"]
+        else:
+            self.closed ^= {account}
 
     def audits(self):
         good = [a for a in self.lines["audit"] if a["result"]]
@@ -698,7 +727,7 @@ class Judge:
         control = self.controls[processor].get(x["position"])
         if not control:
             return self.shows(x)
-        return self.same(self.entry(x["position"]), x) and x == x | control | {"from": TREASURY, "amount": "0"}
+        return self.same(self.entry(x["position"]), x) and x == x | {"from": TREASURY, "amount": "0"} | control
 
     def streams(self):
         first = self.first_control()

@@ -16,7 +16,7 @@ import uuid
 import xml.etree.ElementTree
 from urllib.parse import urlsplit
 
-from clients import QUIET, dated_key, stamp
+from clients import OPENING, QUIET, dated_key, stamp
 from judge import cents, tag
 from net import Process, fetch, now, tolerated, until
 from scenarios import each, power_cut, scenario
@@ -46,6 +46,11 @@ class Operator(Script):
             results = self.c.post(g, op, items)
             return results if isinstance(results, list) and all(x["status"] != "pending" for x in results) else None
         return until(once, seconds)
+
+    def outcome(self, p: int, op: str, item: dict) -> str | int:
+        """Sends one entry under a new key until it is final. Gives its outcome, or the status that refuses it."""
+        results = self.c.settle(p, op, [item | {"key": dated_key(self.rng, now())}], self.rng)
+        return results[0].get("outcome") if isinstance(results, list) else results
 
     def pays(self, g, seconds=30):
         """A key may outgrow a horizon of 5 s while its gateway starts. The next then has what time is left; G1 judges the refusal."""
@@ -80,7 +85,8 @@ class Operator(Script):
                 return None, (step[0], done.stderr.strip()[-250:])
         position = int(re.search(r'"position":\s*(\d+)', done.stdout)[1])
         named = lambda flag: [int(changes[n + 1]) for n, c in enumerate(changes) if c == flag]
-        self.r.record.write("decree", position=position, suspend=named("--suspend"), reinstate=named("--reinstate"))
+        largest = [[int(p), int(n)] for p, n in re.findall(r"(\d+)=largest_payment:(\d+)", " ".join(changes))]
+        self.r.record.write("decree", position=position, suspend=named("--suspend"), reinstate=named("--reinstate"), largest=largest)
         if wait:
             time.sleep(1)
             pending = lambda: json.loads(fetch(self.status_port() + "/plan")[2])["pending"]
@@ -169,12 +175,16 @@ def moved(r):
 def roster(r):
     """Validators are added, re-keyed and removed, with a blackout and wiped disks between. Old keys keep running."""
     s, net = Operator(r), r.net
+    close, pay = {"account": f"0:{QUIET + 70}"}, {"from": f"0:{QUIET + 71}", "to": f"0:{QUIET + 70}", "amount": "7"}
+    got = [s.outcome(0, "closures", close), s.outcome(0, "transfers", {"from": pay["to"], "to": pay["from"], "amount": str(OPENING)}), s.outcome(0, "closures", close),
+           s.outcome(0, "freezes", {"account": pay["from"], "frozen": True}), s.outcome(0, "permits", pay)]
+    s.claim("C6", got == ["not_empty", "posted", "closed", "posted", "posted"], f"a closure and a permit: {got}")
     with r.fault("add a validator", "O7"):
         descriptor, key, port = s.new_keys("fifth")
         s.enact("--add", descriptor)
         net.validators.append(s.joiner("fifth", key, port))
     with r.fault("kill everything while an amendment is pending", "O7", "O4", "B2", within=20):
-        s.enact("--quota", "4=open_holds:999", wait=False)
+        s.enact("--quota", "4=open_holds:999", "--limit", "4=largest_payment:500", wait=False)
         power_cut(r)
     time.sleep(2 * s.epoch)
     with r.fault("re-key a validator", "O7"):
@@ -196,6 +206,9 @@ def roster(r):
     gone.kill()
     for g in net.gateways[:3]:
         s.claim("O7", s.pays(g), f"the wiped {g.name} pays after the changes")
+    got = [s.outcome(0, "transfers", pay), s.outcome(0, "closures", close | {"reopen": True}), s.outcome(0, "transfers", pay), s.outcome(0, "transfers", pay),
+           s.outcome(4, "transfers", s.transfer(4, 70, 3, 501))]
+    s.claim("C6", got == ["account_closed", "posted", "posted", "account_frozen", "over_payment_limit"], f"the controls, after all that: {got}")
 
 
 def in_force(s, at=None):
