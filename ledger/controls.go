@@ -52,13 +52,16 @@ func (s *State) payUnderControl(e *row, from, to *int64, book *Book) Outcome {
 	if e.Kind == Transfer && s.limits.LargestPayment != 0 && e.Amount > s.limits.LargestPayment {
 		return OverPaymentLimit
 	}
+	var day int64
 	daily := s.limits.daily(e)
-	if daily != 0 && e.Amount > daily-book.usedOn(s.clock.day(), e.Kind) {
-		return OverDailyLimit
+	if daily != 0 {
+		if day = s.clock.day(); e.Amount > daily-book.usedOn(day, e.Kind) {
+			return OverDailyLimit
+		}
 	}
 	outcome := s.pay(e, from, to, book)
 	if daily != 0 && outcome.Succeeded() {
-		book.use(s.clock.day(), e.Kind, e.Amount)
+		book.use(day, e.Kind, e.Amount)
 	}
 	if frozen && outcome.Succeeded() {
 		book.withdraw(e.From.Index, e.From.Processor, Authority)
