@@ -619,7 +619,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Credit and excused fences under faults](pressure-under-faults.md): a burst that credit slowed, and two ways in which a distant member and liars broke the bound.
 - [A client's sources under faults](following-under-faults.md): liars could earn rests of 32 s, and polls could pause honest validators; receipts held.
 - [Catching up under faults](catching-up-under-faults.md): no wrong answer; waiters for the budget take turns and hold up nothing live; liars cannot repeat restorations.
-- [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,500 seeds or on real processes; a thief can still close accounts for good.
 - [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
 - [Tomes and menders under faults](coded-history-under-faults.md): four ways to claim a share that was gone, a binding that could fill the disk, and slow repairs on a full machine.
 - [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.
@@ -627,3 +626,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A rush of callers pays for its own patience](a-rush-of-callers.md): a standby refuses none of its callers, and strangers cannot keep it waiting.
 - [A preset for a peak of instant payments](a-preset-for-instant-payments.md): the room for holds follows from genesis; validators' memory, measured with every quota full.
 - [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.
+- [A closed account can be reopened](undoing-a-theft.md): what a stolen key does to accounts can be undone; what the controls cost; a stale roster, and two gaps in audits.

@@ -34,6 +34,11 @@ a valid date, a percentage, an ordinal, a UUID, a ULID or a long hexadecimal ID.
 The same reading found `EUR 12,50` under `reference,amount`, which paid 50. The price is that `950,7-11` and `950,-bonus` need quotes; both moved from `TestOrdinaryRowsAreNotAmbiguous` to the test of cures.
 Two readings stay with the ordinary one, because refusing them would refuse everyday files: `12,05/2027` is 12 for May, and `invoice 17,50` under `reference,amount` is 50.
 
+**The list of exceptions was still too long.** `12,05/2027` paid 12, and `1,2345 BTC` paid 1, since only a listed currency could follow four decimals. The rule is now that a reference behind an unquoted amount may not begin with a digit or a dash.
+To refuse all such would refuse every file of UUIDs or invoice numbers, so identifiers are taken: a UUID, 24 letters and digits, a year with a number behind it, and a bare number under the rule above. Dates in other orders, percentages and ordinals are no longer exceptions.
+So `950,13th month salary`, `950,10% bonus`, `950,09.01.2027` and `950,1001A` now need quotes. Those and five more moved from `TestOrdinaryRowsAreNotAmbiguous` to the test of cures; no row went the other way.
+Three samples were rewritten in 179 ways, and no amount was misread. What stays: `1,2345` twice in a file that leaves out no cell is two invoice numbers, `1,2027-03` is 1 for March, and under `reference,amount` the row `invoice 17,50` is 50.
+
 **A padded account in a pain.001** ([654](bug-654-a-padded-account-debited-the-bank.md)) now refuses the whole file, like any other fault. It had been left to the gateway, which could then bar the trimmed copy of what e0575b3 had paid.
 The error now warns of that case. `TestAPaddedAccountBesideABICRefusesTheWholeFile` shows the refusal, and `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` now requires it with a BIC too.
 

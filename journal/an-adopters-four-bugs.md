@@ -7,7 +7,7 @@ A model that tried the ledger as a new scheme would found these.
 | Bug | Cause | Change |
 |---|---|---|
 | The packaged validator did not start after founding as root | `node create` made `/var/lib/tidewater` with the data folder's mode, 0700, and systemd hands over only the folder below it. The key was root's too | Only the data folder is private, and the package has its parent. The guide hands the key over, and the error says how |
-| `audit --entries` had no account for an opening, and nothing of an amendment | No cell was theirs | Open. We put the account in `to` and the changes in `reference`, and took that back: a resumed export then differed from a fresh one, which `TestStoredNetworksGoOn` forbids. They need a file of their own |
+| `audit --entries` had no account for an opening, and nothing of an amendment | No cell was theirs | Mended by [`--changes`](undoing-a-theft.md#three-smaller-faults). We first put the account in `to` and the changes in `reference`, and took that back: a resumed export then differed from a fresh one, which `TestStoredNetworksGoOn` forbids. |
 | A joiner's early gateway logged that payments may be missing | A refused key had one message | A processor that the client's roster lacks gets its own, as a warning |
 | `tidewater help` was an error, and `send` named three of seven messages | | Both are mended |
 

@@ -25,10 +25,10 @@ uses up a permit or a limit, and a restoration that forgets a closure. Each is c
 ## What was found
 
 - No way round a limit, but limits do not bound all harm. A stolen key can empty its processor's accounts into one of them and close the rest for good, until it is suspended. The guide now says so.
-  A cure would be a new rule, such as a daily bound on closures, or an amendment that reopens accounts.
+  A cure would be a new rule, such as a daily bound on closures, or an amendment that reopens accounts. *[A processor can now reopen them](undoing-a-theft.md).*
 - The guide promised each processor its whole share of holds. The rule for one payee applies to the share too, so only half is sure towards one payee. The guide now says so.
 - A status, a log line and an alert said that a suspended processor cannot pay, though it can pay the authority.
-- Not mended: `amend propose` takes the roster of a validator that has just lost its disk. It then says that the network has an old protocol, or writes a proposal that the log refuses as `invalid`. Nothing wrong is enacted.
+- Not mended: `amend propose` takes the roster of a validator that has just lost its disk. It then says that the network has an old protocol, or writes a proposal that the log refuses as `invalid`. Nothing wrong is enacted. *[It is mended now](undoing-a-theft.md#three-smaller-faults).*
 
 ## Not tried
 
