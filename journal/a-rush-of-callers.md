@@ -13,6 +13,13 @@ Date: 2027-01-10. Commit: 2a6d844. Status: current.
 
 Callers thus keep the budget full for as long as the gateway takes over 500 of them a second. The budget begins at 10 s, as before.
 
+**Measured** once each, with TLS, 13 s after a start. The gateway, four validators and the callers shared two cores.
+
+| Callers at once | Closed before | Closed now |
+|---|---|---|
+| 6,000 | 1,288, in 3.1 s | None, in 4.3 s |
+| 12,000 | 6,646 | None. 5,298 got 429, since one token has only half of the connections that 20,000 descriptors allow |
+
 **Cost.** A flood of strangers can now hold up new connections for 2 s, and then for a twentieth of the time and 2 ms for each caller. Open connections are not affected.
 
 **Tests.** `TestARushOfCallersIsSlowedAndNoneIsClosed` and `TestStrangersCanKeepAServerFromAcceptingOnlyBriefly`.

@@ -5,13 +5,14 @@ Date: 2027-01-10. Commit: 2a6d844. Status: current.
 **Problem.** Bugs [115](bug-115-one-payer-delays-another.md), [290](bug-290-many-memo-keys.md), [291](bug-291-false-returns-hold-up-events.md) and [297](bug-297-gateway-memory.md) are of one kind.
 Another processor decides what its entries cost my gateway, and everyone's entries wait behind that work. Each earlier fix made one such cost smaller, and none bounded it.
 Reading the code showed more of them. A cursor's turns counted messages, so a payer whose messages each took a round trip still held up the whole page. One true return of an old payment held it until the log had been read again.
+A page began with the oldest message, so a payer with many that cannot be expressed made every call an error.
 And every memo scanned all processors' changes of keys up to three times.
 
 **The rule** is that work is charged to its sender, and that only the sender's entries suffer once it has had its share. What they suffer depends on what the interface allows.
 
 | Interface | The share | Beyond it |
 |---|---|---|
-| Messages by cursor | 100 ms of a page, and 1 ms for each message, whatever the cause. Old returns are judged in the background, one at a time for each sender | The payer goes behind the others. No message changes |
+| Messages by cursor | 100 ms of a page, and 1 ms for each message, whatever the cause. Old returns are judged in the background, one at a time for each sender | The payer goes behind the others, as it does after an error. No message changes |
 | Events, webhooks, statements, searches and the Go feed, which have one order | 16 false returns of old payments, and one more a minute | No more blocks are read for it. Its old returns are shown as unchecked |
 | Memory | The network's room for holds, from protocol 6 on | `over_quota`. A mirror then has at most 45 MiB of holds |
 
@@ -32,8 +33,7 @@ Behind 2,000 messages that take 30 ms each, another payer's 2,000 are made withi
 
 - 115: `after` is defined as the log's order, so nothing can pass a backlog there. A cursor can.
 - In one order, a *true* return of an old payment still makes all later events wait for its reading (130), and so do returns of pruned payments, for a round trip to each 128.
-- A page still ends at a message that cannot be expressed, so a payer with many of those holds the others up.
 - `TestFalseReturnsCannotHaveEveryOldBlockRead` asks `IsReturn` for verdicts without reading, and the part "in all" of `TestAMirrorTakesLittleMemoryForAHold` allows 7 bytes for a hold. Both are unchanged, and still expected to fail.
 
 **Tests.** `TestFalseReturnsCostOnlyTheirSender` runs whole gateways. `TestASendersFalseReturnsHaveOnlySoManyBlocksRead`, `TestEachSendersReturnsAreJudgedInItsOwnLane`,
-`TestAPayerWhoseMessagesAreSlowDelaysOnlyItself` and `TestACallWaitsForAVerdictOnlyOnceNoPayerHasAnythingElse` cover the parts.
+`TestAPayerWhoseMessagesAreSlowDelaysOnlyItself`, `TestMessagesThatCannotBeExpressedDelayOnlyTheirPayer` and `TestACallWaitsForAVerdictOnlyOnceNoPayerHasAnythingElse` cover the parts.

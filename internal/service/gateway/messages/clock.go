@@ -2,9 +2,13 @@ package messages
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -22,13 +26,17 @@ type turnClock struct {
 	prepare func(context.Context, *ledger.Logged, time.Duration) bool
 	inOrder bool                                 // the call has no cursor, so there are no turns
 	used    map[ledger.ProcessorID]time.Duration // in this page
+	first   *ledger.ProcessorID                  // in line, as this page began
 	ended   int                                  // turns, in all pages of the call
 	idle    bool                                 // every payer has had a turn in vain, so waiting for one delays no other
 }
 
-// beginPage is told how many payers have a backlog.
-func (t *turnClock) beginPage(payers int) {
-	t.used, t.idle = map[ledger.ProcessorID]time.Duration{}, t.ended > 0 && t.ended >= payers
+// beginPage comes before a cursor gives its next page.
+func (t *turnClock) beginPage(c *cursor) {
+	t.used, t.idle, t.first = map[ledger.ProcessorID]time.Duration{}, t.ended > 0 && t.ended >= len(c.queues), nil
+	if len(c.queues) > 0 {
+		t.first = new(c.queues[0].payer)
+	}
 }
 
 // admits reports whether a message belongs in its payer's turn. One that needs old blocks does only once those have been read
@@ -45,18 +53,37 @@ func (t *turnClock) admits(ctx context.Context, e *history.Event) bool {
 	return false
 }
 
-// each has the first of the rest of a page made, for as long as that succeeds. It gives the cursor back what is beyond a payer's turn.
-func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, makeFirst func(rest []history.Event) bool) {
-	for len(rest) > 0 {
-		payer, began := rest[0].Processor, time.Now()
-		if !t.inOrder && !t.admits(ctx, &rest[0]) {
+// each has a page's messages made, and gives the cursor back those that are beyond their payers' turns or behind an error. It
+// returns that error only if no message came before it.
+//
+// A message that cannot be expressed takes a whole call, so it waits until its payer is the first in line.
+func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, makeMessage func(*history.Event) (given bool, err error)) error {
+	var failed []ledger.ProcessorID
+	defer func() { c.putFirst(failed) }()
+	for empty := true; len(rest) > 0; {
+		e, began := &rest[0], time.Now()
+		if !t.inOrder && !t.admits(ctx, e) {
 			rest = c.endTurn(rest)
 			continue
 		}
-		if !makeFirst(rest) {
-			return
+		given, err := makeMessage(e)
+		switch {
+		case err == nil:
+			t.used[e.Processor] += time.Since(began) - eachMessage
+			rest, empty = rest[1:], empty && !given
+		case !empty:
+			c.putBack(rest, !t.inOrder)
+			return nil
+		case !errors.Is(err, iso20022.ErrTooLarge) && !errors.Is(err, client.ErrGone):
+			return err
+		case !t.inOrder && (t.first == nil || *t.first != e.Processor):
+			failed = append(failed, e.Processor)
+			rest = c.endTurn(rest)
+		default:
+			c.putBack(rest[1:], !t.inOrder)
+			c.putLast(e.Processor)
+			return api.Problemf(api.Inexpressible, "%v; read position %d among the events, and go on after it, or with the cursor %s", err, e.Position, c)
 		}
-		t.used[payer] += time.Since(began) - eachMessage
-		rest = rest[1:]
 	}
+	return nil
 }

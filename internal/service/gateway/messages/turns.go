@@ -226,3 +226,19 @@ func (c *cursor) endTurn(rest []history.Event) (others []history.Event) {
 	c.queues = append(slices.DeleteFunc(c.queues, func(q queue) bool { return q.payer == last.payer }), last)
 	return slices.DeleteFunc(rest, func(e history.Event) bool { return e.Processor == last.payer })
 }
+
+// putFirst moves some payers' queues to the front, in their order.
+func (c *cursor) putFirst(payers []ledger.ProcessorID) {
+	for _, payer := range slices.Backward(payers) {
+		if i := slices.IndexFunc(c.queues, func(q queue) bool { return q.payer == payer }); i > 0 {
+			c.queues = slices.Concat(c.queues[i:i+1], c.queues[:i], c.queues[i+1:])
+		}
+	}
+}
+
+// putLast moves a payer's queue, if it has one, behind all others.
+func (c *cursor) putLast(payer ledger.ProcessorID) {
+	if i := slices.IndexFunc(c.queues, func(q queue) bool { return q.payer == payer }); i >= 0 {
+		c.queues = slices.Concat(c.queues[:i], c.queues[i+1:], c.queues[i:i+1])
+	}
+}
