@@ -52,3 +52,14 @@ func TestBenchHoldsAreAcceptedAndHaveTheirTerms(t *testing.T) {
 		t.Errorf("%d holds were answered, and %d accepted", held, accepted)
 	}
 }
+
+func TestANetworkForInstantPaymentsTakesHoldsWithSlowPayees(t *testing.T) {
+	t.Parallel()
+	n := Start(t, append(smallest, "--preset=instant")...)
+	const rows = 300
+	var s result.Summary
+	n.Run("bench", "--trace", writeTrace(t, rows, 0), "--holds", "--answer-after=1s", "--memo-bytes=350", "--audit", "--json").Must(t).JSON(t, &s)
+	if !s.Audited || s.Committed != rows*2/3 || s.Outcomes[ledger.Held] == 0 || s.Max < 1000 {
+		t.Errorf("%+v", s)
+	}
+}

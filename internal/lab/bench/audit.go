@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/bench/load"
 	"github.com/tidewater-ledger/tidewater/internal/lab/bench/result"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
@@ -81,7 +82,7 @@ func (c *comparison) see(l *ledger.Logged) {
 	if d != nil && l.Kind == ledger.Transfer && l.Position >= d.answered.First && l.Position <= d.answered.Last &&
 		(c.given == nil || c.given.Has(l.Position)) {
 		e := l.Entry
-		if e.Memo != "" { // an instant payment, to which its gateway has added these
+		if !load.IsPadding(e.Memo) { // an instant payment, to which its gateway has added these
 			e.Memo, e.RawMemo, e.HoldUntil = "", false, 0
 			if l.Outcome == ledger.Held {
 				c.settled.add(l.Position)

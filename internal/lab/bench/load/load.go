@@ -3,6 +3,7 @@ package load
 
 import (
 	"encoding/hex"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -28,6 +29,12 @@ type Terms struct {
 	Memo      ledger.Memo // is logged as it is
 	Instant   bool        // the transfer is what a message of ISO 20022 logs, without the time limit and the memo that a gateway adds
 }
+
+// Padding returns a memo of some size for Terms.
+func Padding(size int) ledger.Memo { return ledger.Memo(strings.Repeat("m", size)) }
+
+// IsPadding tells such a memo, even an empty one, from one that a gateway has encrypted.
+func IsPadding(memo ledger.Memo) bool { return strings.TrimLeft(string(memo), "m") == "" }
 
 // Entry returns a row's transfer.
 func (t Terms) Entry(r *Row) ledger.Entry {
