@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: c88b187. Status: current.
 
+[A later entry](what-a-writer-waits-for.md) has the real writer under credit.
+
 **How it shows.** See [H2u](bug-h2u-a-leaders-uplink.md). This is a further attempt, in the simulator at 4 × 7.
 
 **Cause.** Few slots are fenced, so a leader's room seldom shrinks. A backlog fills it, the seal then takes over a second, and writers miss the next slots. Links are full and idle in turn.

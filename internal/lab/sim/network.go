@@ -116,7 +116,7 @@ func (w *world) send(from *host, e wire.Envelope) {
 		switch {
 		case to.peer != e.To:
 		case to.inquired != nil && (isCredit || isOrdered): // a sender stands for a writer that takes no advice
-		case from.uplink != nil:
+		case from.uplink != nil && (from.uplink.spares == nil || !from.uplink.spares(e.Message)):
 			w.enqueue(from, to, e.Message)
 		default:
 			w.carry(from, to, e.Message)

@@ -19,6 +19,8 @@ const (
 type uplink struct {
 	rate int           // bytes a second
 	busy []*connection // those with something to send; the first is sending
+	// spares, if not nil, says which messages take none of it.
+	spares func(wire.Message) bool
 }
 
 type connection struct {

@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -54,5 +56,25 @@ func TestNoLeaderLooksSilentIfAllAreSlowToAnswer(t *testing.T) {
 	}
 	if copies := u.stream(40); copies != 1 || u.events["bundle_ignored"] > 0 {
 		t.Errorf("a bundle was booked %d times; the events are %v", copies, u.events)
+	}
+}
+
+// A bundle is lost on the writer's own link. If it went round such leaders for long, the others would get all of its backlog.
+func TestALeaderThatNeverGotABundleIsNotAvoided(t *testing.T) {
+	w, u := busy(t, 2, 1000)
+	var unreached ledger.ValidatorID
+	w.tamper = func(from ledger.ValidatorID, m wire.Message) wire.Message {
+		if _, answers := m.(*wire.Booking); answers && u.events["bundle_moved"] == 0 {
+			unreached, w.booked = from, nil
+			w.pool = append(w.pool, w.Writer(1).Bundle(testnet.Transfer(1, "1:1", "1:2", 5))) // so that the fleet is seen to work
+			return nil
+		}
+		return m
+	}
+	u.commit(pay(1, 1))
+	w.run(6 * time.Second)
+	u.submitted()
+	if u.trickle(2 * time.Second); u.events["bundle_moved"] != 1 || u.bookings(unreached) == 0 {
+		t.Errorf("it has been sent %d bundles; the events are %v", u.bookings(unreached), u.events)
 	}
 }

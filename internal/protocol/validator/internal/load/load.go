@@ -8,7 +8,6 @@ package load
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
@@ -112,8 +111,9 @@ func (g *Gauge) Advise(to wire.Peer) {
 	}
 }
 
-// credit returns how many bytes a processor may have on their way. The busiest gets the part of the budget that it has of the
-// traffic. Any other may at least double, up to that, so all who want more come to get the same. What is spare is shared out equally.
+// credit returns how many bytes a processor may have on their way. A busy one gets the part of the budget that it has of the traffic.
+// Any other may at least double, up to what is usual for the sender of a byte. So all who want more come to get the same, and one
+// that has had a lucky block does not raise everyone's limit. What is spare is shared out equally.
 // While much of the budget is unused, each is offered more of that, since few will take it.
 func (g *Gauge) credit(processor ledger.ProcessorID) int {
 	budget, used := g.budget(), g.backlog()
@@ -122,12 +122,12 @@ func (g *Gauge) credit(processor ledger.ProcessorID) int {
 		used.add(book, bytes)
 	}
 	used.add(processor.Book(), 1)
-	senders := 0
+	senders, usual := 0, 0.0
 	for _, bytes := range used.by {
-		if bytes >= 1 {
+		if usual += bytes * bytes / used.all; bytes >= 1 {
 			senders++
 		}
 	}
 	own, scale := used.by[processor.Book()], budget/used.all
-	return int(min(own*max(scale, 2), slices.Max(used.by)*scale) + max(spare/float64(senders), (budget-used.all)/bursts))
+	return int(min(own*max(scale, 2), max(own, usual)*scale) + max(spare/float64(senders), (budget-used.all)/bursts))
 }
