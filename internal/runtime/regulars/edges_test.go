@@ -109,7 +109,7 @@ func TestEveryPathFollowsTheRule(t *testing.T) {
 	all, want, every, half := oddSignatures(t), map[keys.Signed]bool{}, New(), New()
 	for _, s := range all {
 		if want[s] = byTheRule(s); every.tables[s.Key] == nil {
-			every.tables[s.Key] = &regular{negated: tableOf(s.Key)}
+			every.tables[s.Key] = &regular{negated: tableOf(s.Key, narrowWidth)}
 			if len(every.tables)%2 == 0 {
 				half.tables[s.Key] = new(*every.tables[s.Key])
 			}

@@ -2,6 +2,7 @@ package regulars
 
 import (
 	"encoding/binary"
+	"runtime"
 
 	"filippo.io/edwards25519"
 	fp "github.com/cloudflare/circl/math/fp25519"
@@ -36,24 +37,39 @@ var twiceD = func() (d fp.Elt) {
 }()
 
 func newMultiples(p *edwards25519.Point, width int) *multiples {
-	unit, row := *p, make([]point, 1<<(width-1))
-	t := &multiples{width, make([]addend, 0, (scalarBits+width-1)/width*len(row))}
-	for bit := 0; bit < scalarBits; bit += width {
-		sum := edwards25519.NewIdentityPoint()
-		for i := range row {
-			x, y, z, _ := sum.Add(sum, &unit).ExtendedCoordinates()
-			row[i] = point{x: fp.Elt(x.Bytes()), y: fp.Elt(y.Bytes()), z: fp.Elt(z.Bytes())}
-		}
-		unit.Add(sum, sum)
-		makeAffine(row)
-		for i := range row {
-			a := addend{plus: row[i].y, minus: row[i].x}
-			fp.AddSub(&a.plus, &a.minus)
-			fp.Mul(&a.product, &row[i].t, &twiceD)
-			t.addends = append(t.addends, a)
+	rows, length := (scalarBits+width-1)/width, 1<<(width-1)
+	unit, units := *p, make([]point, rows)
+	for i := range units {
+		x, y, z, _ := unit.ExtendedCoordinates()
+		units[i] = point{x: fp.Elt(x.Bytes()), y: fp.Elt(y.Bytes()), z: fp.Elt(z.Bytes())}
+		for range width {
+			unit.Add(&unit, &unit)
 		}
 	}
-	return t
+	points := make([]point, 0, rows*length)
+	for _, unit := range addendsOf(units) {
+		sum := identity
+		for range length {
+			sum.add(&unit, false)
+			points = append(points, sum)
+		}
+	}
+	return &multiples{width, addendsOf(points)}
+}
+
+var identity = point{y: fp.Elt{1}, z: fp.Elt{1}}
+
+// addendsOf also makes the points affine.
+func addendsOf(points []point) []addend {
+	makeAffine(points)
+	addends := make([]addend, len(points))
+	for i := range addends {
+		a := &addends[i]
+		a.plus, a.minus = points[i].y, points[i].x
+		fp.AddSub(&a.plus, &a.minus)
+		fp.Mul(&a.product, &points[i].t, &twiceD)
+	}
+	return addends
 }
 
 // term is an addend, or its negative.
@@ -77,15 +93,16 @@ func (t *multiples) appendTerms(terms []term, s *edwards25519.Scalar) []term {
 	return terms
 }
 
-// setSum makes p the sum of at most maxTerms terms.
+// setSum makes p the sum of some terms.
 func (p *point) setSum(terms []term) {
-	var near [maxTerms]addend
-	for i := range terms { // in a loop of their own, the cache misses overlap
-		near[i] = *terms[i].addend
+	var fetched byte
+	for _, t := range terms { // in a loop of their own, the cache misses overlap
+		fetched |= t.plus[0] | t.product[fp.Size-1]
 	}
-	*p = point{y: fp.Elt{1}, z: fp.Elt{1}}
-	for i := range terms {
-		p.add(&near[i], terms[i].negative)
+	runtime.KeepAlive(fetched)
+	*p = identity
+	for _, t := range terms {
+		p.add(t.addend, t.negative)
 	}
 }
 

@@ -14,16 +14,19 @@ import (
 	"github.com/tidewater-ledger/tidewater/keys"
 )
 
+// A key first earns a narrow table, which pays for itself within a leader's one epoch. One that goes on signing earns a wide one.
 const (
-	keyWidth  = 8  // a key's table takes 384 KiB
-	baseWidth = 11 // and the base point's 2.3 MiB
-	maxTerms  = (scalarBits+keyWidth-1)/keyWidth + (scalarBits+baseWidth-1)/baseWidth
+	narrowWidth = 5  // such a table takes 77 KiB, and as long to build as ten checks without it
+	wideWidth   = 8  // 384 KiB, and four times as long
+	baseWidth   = 11 // the base point's takes 2.3 MiB
+	maxTerms    = (scalarBits+narrowWidth-1)/narrowWidth + (scalarBits+baseWidth-1)/baseWidth
 
-	// tableAfter is how many valid signatures earn a key its table.
-	tableAfter = 32
-	// tableGap is the least number of signatures between two new tables. They cost twice what building one does, which bounds
-	// the cost when all writers begin together, or one keeps changing its key.
-	tableGap   = 256
+	// These are how many valid signatures earn each.
+	tableAfter, wideAfter = 4, 512
+	// These are the least numbers of signatures between two new tables of a kind. So many cost about what building one does, which
+	// bounds the cost when all writers begin together, or one keeps changing its key.
+	tableGap, wideGap = 32, 128
+
 	maxTables  = 160
 	maxCounted = 4096
 	// idleAfter is how many signatures of others must pass before a key can lose its table.
@@ -38,7 +41,8 @@ type Tables struct {
 	tables map[keys.Public]*regular
 	counts map[keys.Public]int // of the valid signatures of keys without a table
 	clock  uint64              // counts signatures
-	built  uint64              // the clock at the latest new table
+	// The clock at the latest new table of each kind.
+	built, widened uint64
 }
 
 // New begins with no tables. Keys earn them by signing.
@@ -49,12 +53,15 @@ func New() *Tables {
 type regular struct {
 	negated *multiples // nil while it is being built
 	used    uint64
+	valid   int  // how many signatures the narrow one has confirmed
+	wide    bool // it is, or soon will be
 }
 
 // Confirm reports, for each signature, whether a table shows it to be valid. False is no verdict.
 func (r *Tables) Confirm(all []keys.Signed) []bool {
 	confirmed := make([]bool, len(all))
 	var sums []point
+	var room [maxTerms]term
 	for i := range all {
 		table := r.table(all[i].Key)
 		if table == nil {
@@ -71,7 +78,7 @@ func (r *Tables) Confirm(all []keys.Signed) []bool {
 			sums = make([]point, 0, len(all)-i)
 		}
 		sums, confirmed[i] = sums[:len(sums)+1], true
-		sums[len(sums)-1].setSum(table.appendTerms(baseTable().appendTerms(make([]term, 0, maxTerms), &s), &h))
+		sums[len(sums)-1].setSum(table.appendTerms(baseTable().appendTerms(room[:0], &s), &h))
 	}
 	if sums == nil {
 		return confirmed
@@ -80,6 +87,9 @@ func (r *Tables) Confirm(all []keys.Signed) []bool {
 	for i := range all {
 		if confirmed[i] {
 			confirmed[i], sums = sums[0].compressed() == [32]byte(all[i].Signature[:32]), sums[1:]
+		}
+		if confirmed[i] {
+			r.build(r.promote(all[i].Key), all[i].Key, wideWidth)
 		}
 	}
 	return confirmed
@@ -97,10 +107,28 @@ func (r *Tables) table(key keys.Public) *multiples {
 	return known.negated
 }
 
-// Missed counts a valid signature that no table confirmed, and builds its key's table if that is due. Other checks go on meanwhile.
-func (r *Tables) Missed(key keys.Public) {
-	if place := r.reserve(key); place != nil {
-		table := tableOf(key)
+// promote counts a signature that a table has confirmed, and returns its key's place if a wide table is due.
+func (r *Tables) promote(key keys.Public) *regular {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := r.tables[key]
+	if known == nil || known.wide {
+		return nil
+	}
+	if known.valid++; known.valid < wideAfter || r.clock-r.widened < wideGap {
+		return nil
+	}
+	known.wide, r.widened = true, r.clock
+	return known
+}
+
+// Missed counts a valid signature that no table confirmed, and builds its key's table if that is due.
+func (r *Tables) Missed(key keys.Public) { r.build(r.reserve(key), key, narrowWidth) }
+
+// build fills a place, unless that is nil. Other checks go on meanwhile.
+func (r *Tables) build(place *regular, key keys.Public, width int) {
+	if place != nil {
+		table := tableOf(key, width)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		place.negated = table
@@ -108,12 +136,12 @@ func (r *Tables) Missed(key keys.Public) {
 }
 
 // tableOf returns the multiples of a key's negative, or nil if it is no point.
-func tableOf(key keys.Public) *multiples {
+func tableOf(key keys.Public, width int) *multiples {
 	p, err := new(edwards25519.Point).SetBytes(key[:])
 	if err != nil {
 		return nil
 	}
-	return newMultiples(p.Negate(p), keyWidth)
+	return newMultiples(p.Negate(p), width)
 }
 
 // reserve takes no place from a key that is in use, or too many keys would take turns to build tables that never pay.

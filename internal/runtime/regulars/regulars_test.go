@@ -61,7 +61,7 @@ func scalarOf(wide [64]byte) *edwards25519.Scalar {
 }
 
 func TestEveryEntryOfATableGivesTheLibrarysProduct(t *testing.T) {
-	for _, width := range []int{keyWidth, baseWidth} {
+	for _, width := range []int{narrowWidth, wideWidth, baseWidth} {
 		table := newMultiples(edwards25519.NewGeneratorPoint(), width)
 		scalars := []*edwards25519.Scalar{edwards25519.NewScalar().Negate(scalarOf([64]byte{1}))}
 		for digit := range 1 << width { // in every row
@@ -121,17 +121,51 @@ func TestTablesChangeNoVerdict(t *testing.T) {
 		other.Message[bit/16] ^= 1 << (bit % 8)
 		all, want = append(all, s, honest(1), other), append(want, false, true, false)
 	}
+	without := keys.VerifyEach(all)
+	for _, width := range []int{narrowWidth, wideWidth} {
+		r := tablesFor(all, width)
+		with, confirmed := r.verify(all), r.Confirm(all)
+		for i, s := range all {
+			if without[i] != want[i] || with[i] != want[i] || confirmed[i] != standard.Verify(s.Key[:], s.Message[:], s.Signature[:]) {
+				t.Fatalf("%x is %t without a table and %t with one, which says %t; want %t", s, without[i], with[i], confirmed[i], want[i])
+			}
+		}
+	}
+}
+
+// tablesFor gives every key a table that keeps its width.
+func tablesFor(all []keys.Signed, width int) *Tables {
 	r := New()
 	for _, s := range all {
 		if r.tables[s.Key] == nil {
-			r.tables[s.Key] = &regular{negated: tableOf(s.Key)}
+			r.tables[s.Key] = &regular{negated: tableOf(s.Key, width), wide: true}
 		}
 	}
-	without, with, confirmed := keys.VerifyEach(all), r.verify(all), r.Confirm(all)
-	for i, s := range all {
-		if without[i] != want[i] || with[i] != want[i] || confirmed[i] != standard.Verify(s.Key[:], s.Message[:], s.Signature[:]) {
-			t.Fatalf("%x is %t without a table and %t with one, which says %t; want %t", s, without[i], with[i], confirmed[i], want[i])
+	return r
+}
+
+func TestOnlyManyValidSignaturesEarnAWideTable(t *testing.T) {
+	r, both := New(), []keys.Signed{honest(1), honest(2)}
+	widths := func(times int, all ...keys.Signed) [2]int {
+		for range times {
+			r.verify(all)
 		}
+		if slices.Contains(r.Confirm(both), false) {
+			t.Fatal("a table does not confirm its key's signature")
+		}
+		return [2]int{r.tables[both[0].Key].negated.width, r.tables[both[1].Key].negated.width}
+	}
+	if got := widths(2*tableGap, both...); got != [2]int{narrowWidth, narrowWidth} {
+		t.Errorf("the first tables have the widths %v", got)
+	}
+	if got := widths(wideAfter, shifted(both[0], big.NewInt(1))); got != [2]int{narrowWidth, narrowWidth} {
+		t.Errorf("after forgeries, the widths are %v", got)
+	}
+	if got := widths(wideAfter, both...); got != [2]int{wideWidth, narrowWidth} {
+		t.Errorf("when both are due together, the widths are %v", got)
+	}
+	if got := widths(wideGap/2, both...); got != [2]int{wideWidth, wideWidth} {
+		t.Errorf("in the end, the widths are %v", got)
 	}
 }
 
@@ -163,16 +197,22 @@ func TestTablesAreEarnedSpacedAndBounded(t *testing.T) {
 
 // BenchmarkRegulars checks signatures of 60 writers, so many that their tables' entries are not in the nearer caches.
 func BenchmarkRegulars(b *testing.B) {
-	r, all := New(), make([]keys.Signed, 12000)
+	all := make([]keys.Signed, 12000)
 	for i := range all {
 		key, message := keys.FromSeed([32]byte{byte(rand.IntN(60))}), canon.Hash{byte(i), byte(i >> 8)}
 		all[i] = keys.Signed{Key: key.Public(), Message: message, Signature: key.Sign(message)}
-		if r.tables[key.Public()] == nil {
-			r.tables[key.Public()] = &regular{negated: tableOf(key.Public())}
-		}
+	}
+	checks := map[string]func([]keys.Signed) []bool{"library": keys.VerifyEach}
+	for _, width := range []int{narrowWidth, wideWidth} {
+		checks[fmt.Sprint("width-", width)] = tablesFor(all, width).verify
+		b.Run(fmt.Sprint("building-width-", width), func(b *testing.B) {
+			for b.Loop() {
+				tableOf(all[0].Key, width)
+			}
+		})
 	}
 	for _, size := range []int{1, 15, 60} {
-		for name, check := range map[string]func([]keys.Signed) []bool{"tables": r.verify, "library": keys.VerifyEach} {
+		for name, check := range checks {
 			b.Run(fmt.Sprint(size, "-by-", name), func(b *testing.B) {
 				for i := 0; b.Loop(); i += size {
 					if slices.Contains(check(all[i%len(all):][:size]), false) {
