@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/runtime/config", "internal/runtime/mesh", "internal/runtime/store", "internal/runtime/logcache", "internal/lab/testnet"},
 	{"internal/lab/testdisk", "internal/lab/testlink", "internal/lab/memnet", "internal/lab/published", "internal/runtime/hsm", "internal/runtime/escape", "internal/runtime/sheet"},
 	{"internal/runtime/anchors", "internal/runtime/certificate", "internal/runtime/dial", "internal/runtime/logsink", "internal/runtime/regulars", "internal/runtime/stamp"},
-	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/cores", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/garbage", "internal/runtime/hugepages", "internal/runtime/mounted", "internal/runtime/polite", "internal/runtime/release", "internal/runtime/spare", "internal/lab/harm", "internal/lab/expected"},
+	{"internal/runtime/durable", "internal/runtime/connlimit", "internal/runtime/cores", "internal/runtime/disk", "internal/runtime/format", "internal/runtime/garbage", "internal/runtime/hugepages", "internal/runtime/mounted", "internal/runtime/nowait", "internal/runtime/polite", "internal/runtime/release", "internal/runtime/spare", "internal/lab/harm", "internal/lab/expected"},
 	// From here down, all but keys is pure.
 	{"internal/protocol/shares"},
 	{"internal/protocol/catchup", "internal/protocol/writer"},

@@ -2,14 +2,8 @@
 
 package mesh
 
-import (
-	"syscall"
-	"time"
-)
+import "time"
 
 func tune(int, time.Duration) {}
 
 func openWindow(int) {}
-
-func readNow(fd uintptr, p []byte) (int, error)  { return syscall.Read(int(fd), p) }
-func writeNow(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }

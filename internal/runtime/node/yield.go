@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/nowait"
 )
 
 // yielder lets the loop give way to messages that have arrived while it worked.
@@ -14,7 +16,8 @@ import (
 // pipe that it has just made ready, which has Go look at every socket.
 type yielder struct {
 	in, out *os.File
-	raw     syscall.RawConn
+	raw     syscall.RawConn // of in
+	outFD   uintptr
 }
 
 func newYielder() (*yielder, error) {
@@ -26,7 +29,7 @@ func newYielder() (*yielder, error) {
 	if err != nil {
 		return nil, errors.Join(err, in.Close(), out.Close())
 	}
-	return &yielder{in: in, out: out, raw: raw}, nil
+	return &yielder{in: in, out: out, raw: raw, outFD: out.Fd()}, nil
 }
 
 // yield returns once the goroutines that had something to read have had a turn. An error only makes it a plain yield.
@@ -34,10 +37,10 @@ func (y *yielder) yield() {
 	token, written := []byte{0}, false
 	_ = y.raw.Read(func(fd uintptr) bool {
 		if written {
-			_, _ = syscall.Read(int(fd), token)
+			_, _ = nowait.Read(fd, token)
 			return true
 		}
-		_, err := y.out.Write(token)
+		_, err := nowait.Write(y.outFD, token)
 		written = true
 		return err != nil
 	})
