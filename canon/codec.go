@@ -104,38 +104,52 @@ func (c *Codec) Raw(n int) []byte {
 		c.buf = slices.Grow(c.buf, n)[:len(c.buf)+n]
 		return c.buf[len(c.buf)-n:]
 	}
+	return c.read(n)
+}
+
+// read is take, but gives zeros after an error.
+func (c *Codec) read(n int) []byte {
 	if taken := c.take(n); len(taken) == n {
 		return taken
 	}
 	return make([]byte, n)
 }
 
-func (c *Codec) uint(width int, x uint64) uint64 {
-	var b [8]byte
-	if !c.reading {
-		binary.BigEndian.PutUint64(b[:], x)
-	}
-	c.Fixed(b[8-width:])
-	return binary.BigEndian.Uint64(b[:])
-}
-
-func integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *Codec, width int, x *T) {
-	if v := c.uint(width, uint64(*x)); c.reading {
-		*x = T(v)
-	}
-}
-
 // U8 codes one byte.
-func U8[T ~uint8](c *Codec, x *T) { integer(c, 1, x) }
+func U8[T ~uint8](c *Codec, x *T) {
+	if c.reading {
+		*x = T(c.read(1)[0])
+	} else {
+		c.buf = append(c.buf, uint8(*x))
+	}
+}
 
 // U16 codes a 16-bit integer.
-func U16[T ~uint16](c *Codec, x *T) { integer(c, 2, x) }
+func U16[T ~uint16](c *Codec, x *T) {
+	if c.reading {
+		*x = T(binary.BigEndian.Uint16(c.read(2)))
+	} else {
+		c.buf = binary.BigEndian.AppendUint16(c.buf, uint16(*x))
+	}
+}
 
 // U32 codes a 32-bit integer.
-func U32[T ~uint32](c *Codec, x *T) { integer(c, 4, x) }
+func U32[T ~uint32](c *Codec, x *T) {
+	if c.reading {
+		*x = T(binary.BigEndian.Uint32(c.read(4)))
+	} else {
+		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(*x))
+	}
+}
 
 // U64 codes a 64-bit integer, in two's complement if it is signed.
-func U64[T ~uint64 | ~int64](c *Codec, x *T) { integer(c, 8, x) }
+func U64[T ~uint64 | ~int64](c *Codec, x *T) {
+	if c.reading {
+		*x = T(binary.BigEndian.Uint64(c.read(8)))
+	} else {
+		c.buf = binary.BigEndian.AppendUint64(c.buf, uint64(*x))
+	}
+}
 
 // Bool codes a byte that is 0 or 1.
 func Bool(c *Codec, x *bool) {
@@ -173,8 +187,8 @@ func Tagged(c *Codec, tag uint8, present bool) bool {
 }
 
 func (c *Codec) length(n, limit int) int {
-	got := c.uint(4, uint64(n))
-	if c.reading && got > uint64(limit) {
+	got := uint32(n)
+	if U32(c, &got); c.reading && uint64(got) > uint64(limit) {
 		c.Fail("length %d is over the limit of %d", got, limit)
 		return 0
 	}
@@ -209,6 +223,15 @@ func List[S ~[]T, T any](c *Codec, list *S, limit int, element func(*Codec, *T))
 		}
 		element(c, &(*list)[i])
 	}
+}
+
+// Packed is Raw for a whole List of at most limit elements that have one size. Count matters only if the pass is not Reading.
+// After an error, there are no bytes.
+func (c *Codec) Packed(count, size, limit int) []byte {
+	if count = c.length(count, limit); c.reading {
+		return c.take(count * size)
+	}
+	return c.Raw(count * size)
 }
 
 // Pointer is the constraint for types whose pointers are Values.

@@ -1,6 +1,7 @@
 package canon
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 )
@@ -38,6 +39,34 @@ func TestAForestHasTheRootsOfWideTrees(t *testing.T) {
 			}
 			if root != want {
 				t.Fatalf("a tree of %d leaves has another root", counts[tree])
+			}
+		}
+	}
+}
+
+// The levels are written over one another, so the counts reach beyond one instalment.
+func TestRootsWithoutTreesAreThoseOfTrees(t *testing.T) {
+	var m Many
+	for _, count := range []int{0, 1, 2, 3, 5, 15, 16, 17, 33, 191, 192, 193, 255, 256, 257, 385, 2047, 2048, 4097, 9001} {
+		add := func(m *Many) {
+			for i := range count {
+				m.Add("leaf", binary.AppendUvarint(nil, uint64(i)))
+			}
+		}
+		leaves := SumMany(add)
+		root, tree := RootOf(add), NewTree(leaves)
+		if root != tree.Root() {
+			t.Errorf("%d leaves have another root", count)
+		}
+		if count == 0 {
+			continue
+		}
+		add(&m)
+		wideRoot, wide := m.WideRoot(m.Sums()), NewWideTree(leaves)
+		for _, i := range []int{0, count / 2, count - 1} { // a path is followed one hash at a time
+			path, widePath := tree.Path(i), wide.Path(i)
+			if got, _ := widePath.Root(leaves[i]); got != wideRoot || !path.Proves(leaves[i], root) {
+				t.Errorf("leaf %d of %d does not lead to both roots", i, count)
 			}
 		}
 	}

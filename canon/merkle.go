@@ -23,26 +23,45 @@ func NewTree(leaves []Hash) Tree {
 	nodes := make([]Hash, 0, len(leaves)+height) // of all levels
 	m := manies.Get().(*Many)
 	defer manies.Put(m)
-	for level := leaves; len(level) > 1; {
+	for level := leaves; len(level) > 1; t.levels = append(t.levels, level) {
 		start := len(nodes)
-		for ; len(level) > 1; level = level[2:] {
-			m.addNode(nodeTag, level[:2])
-		}
-		nodes = append(append(nodes, m.Sums()...), level...)
+		nodes = append(nodes, m.pairs(level)...)
 		level = nodes[start:]
-		t.levels = append(t.levels, level)
 	}
 	return t
 }
 
-// Root returns the hash that commits to every leaf.
-func (t Tree) Root() Hash {
-	var top Hash
-	if last := t.levels[len(t.levels)-1]; len(last) > 0 {
+// pairs returns the level above one of a Tree. It is like what Sums returns, and so may the given level be.
+func (m *Many) pairs(level []Hash) []Hash {
+	for ; len(level) > 1; level = level[2:] {
+		m.addNode(nodeTag, level[:2])
+	}
+	return append(m.Sums(), level...)
+}
+
+// RootOf returns the root of the Tree over the hashes of the messages that add gives to a borrowed Many. It allocates nothing.
+func RootOf(add func(*Many)) Hash {
+	m := manies.Get().(*Many)
+	add(m)
+	level := m.Sums()
+	leaves := len(level)
+	for len(level) > 1 {
+		level = m.pairs(level)
+	}
+	root := crown(uint32(leaves), topOf(level))
+	manies.Put(m) // not after a panic, which may leave messages in it
+	return root
+}
+
+func topOf(last []Hash) (top Hash) {
+	if len(last) > 0 {
 		top = last[0]
 	}
-	return crown(uint32(len(t.levels[0])), top)
+	return top
 }
+
+// Root returns the hash that commits to every leaf.
+func (t Tree) Root() Hash { return crown(uint32(len(t.levels[0])), topOf(t.levels[len(t.levels)-1])) }
 
 // Path returns the path of the leaf at index.
 func (t Tree) Path(index int) Path {

@@ -20,12 +20,27 @@ func NewWideTree(leaves []Hash) WideTree {
 	t, m := WideTree{leaves}, manies.Get().(*Many)
 	defer manies.Put(m)
 	for level := leaves; len(level) > 1; t = append(t, level) {
-		for children := range slices.Chunk(level, Fanout) {
-			m.addNode(branchTag, children)
-		}
-		level = slices.Clone(m.Sums())
+		level = slices.Clone(m.branches(level))
 	}
 	return t
+}
+
+// branches returns the level above one of a WideTree. It is like what Sums returns, and so may the given level be.
+func (m *Many) branches(level []Hash) []Hash {
+	for children := range slices.Chunk(level, Fanout) {
+		m.addNode(branchTag, children)
+	}
+	return m.Sums()
+}
+
+// WideRoot returns the root of the WideTree over one or more leaves, and allocates nothing. No message may be waiting.
+// The leaves may be what Sums has returned, and are then overwritten.
+func (m *Many) WideRoot(leaves []Hash) Hash {
+	level := leaves
+	for len(level) > 1 {
+		level = m.branches(level)
+	}
+	return crown(uint32(len(leaves)), level[0])
 }
 
 // Root returns the hash that commits to every leaf.

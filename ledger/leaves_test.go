@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -77,12 +78,22 @@ func compareCommitments(t *testing.T, s *ledger.State, now int64, bundles []*led
 			credits[p.Book()], credited[p.Book()] = l.AppendCredit(credits[p.Book()]), append(credited[p.Book()], leaf)
 		})
 	}
+	stepped := make(ledger.CreditsByBook, len(tips))
+	for i := range stepped {
+		stepped[i] = new(ledger.Credits)
+	}
 	s.Begin(now)
 	for _, b := range bundles {
 		result, err := s.Apply(b)
 		leaves = nil
 		if new(ledger.Leaves).OfBundle(b, &result, add); err != nil || salted && result.Entries != canon.NewWideTree(leaves).Root() {
 			t.Fatalf("bundle %v has another root, or the error %v", b.ID, err)
+		}
+		stepped.AddBundle(b, &result, ledger.StepsOf(b, &result), new(ledger.Leaves))
+	}
+	for i := range stepped {
+		if !bytes.Equal(stepped[i].Text, credits[i]) {
+			t.Fatalf("steps give book %d other credits at time %d", i, now)
 		}
 	}
 	books, lapsed := s.Finish()

@@ -32,9 +32,8 @@ func (r *recorder) add(b *Bundle, rows []row, result *Result) {
 		var leaf []byte
 		switch size := leafStart + len(entry); {
 		case e.Kind.Resolves() && e.Outcome.Succeeded() && r.resolutions < len(result.Resolutions):
-			h := &result.Resolutions[r.resolutions].Hold
-			leaf, e.From, e.To = r.many.Next(size+HoldSize), h.From, h.To
-			h.put((*[HoldSize]byte)(leaf[size:]))
+			leaf = r.many.Next(size + HoldSize)
+			result.Resolutions[r.resolutions].Hold.put((*[HoldSize]byte)(leaf[size:]))
 			r.resolutions++
 		case e.Kind == Attest && e.Outcome == Posted && r.attestations < len(result.Attestations):
 			balance := canon.Encode(&result.Attestations[r.attestations].Balance)
@@ -44,24 +43,16 @@ func (r *recorder) add(b *Bundle, rows []row, result *Result) {
 		default:
 			leaf = r.many.Next(size)
 		}
-		putLeafStart((*[leafStart]byte)(leaf), e.Outcome, [SaltSize]byte(salts[i*SaltSize:]), e.Position, p)
+		putLeafStart((*[leafStart]byte)(leaf), e.Outcome, (*[SaltSize]byte)(salts[i*SaltSize:]), e.Position, p)
 		copy(leaf[leafStart:], entry)
-		steps[i] = step{e.end, toldOf(notified(e.Kind, e.Outcome, p, e.From.Processor, e.To.Processor))}
+		steps[i] = e.step(p)
 	}
 }
 
 // replay returns the hashes of the leaves of a bundle that has a result, and leaves its steps. The result may be false.
 func (r *recorder) replay(b *Bundle, result *Result) []canon.Hash {
 	r.begin(b, result.First)
-	r.strides.begin(b, result.First)
-	rejections := result.Rejections
-	for rows := r.strides.take(); len(rows) > 0; rows = r.strides.take() {
-		for i := range rows {
-			e := &rows[i]
-			if e.Outcome = success(e.Kind, e.HoldUntil); len(rejections) > 0 && rejections[0].Index == result.indexOf(e) {
-				e.Outcome, rejections = rejections[0].Outcome, rejections[1:]
-			}
-		}
+	for rows := range r.strides.decided(b, result) {
 		r.add(b, rows, result)
 	}
 	return r.many.Sums()
@@ -84,7 +75,7 @@ func (s *State) executeAndRecord(b *Bundle, result *Result) Steps {
 	s.executeAll(b, result, &s.recorder)
 	hashes := s.recorder.many.Sums()
 	s.creditLeaves(hashes, s.recorder.steps)
-	result.Entries = canon.NewWideTree(hashes).Root()
+	result.Entries = s.recorder.many.WideRoot(hashes)
 	return s.recorder.steps
 }
 
