@@ -6,7 +6,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 )
@@ -89,6 +93,42 @@ func TestChunksOfEveryWidthComeBackToTheByte(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACheckpointIsCompletedWithoutReadingWhatWasJustWritten(t *testing.T) {
+	fs, network, reads := vfs.NewMem(), told().network, 0
+	must(t, fs.MkdirAll(fs.PathJoin(dir, "checkpoints"), 0o700))
+	open := func() *checkpoints {
+		c, err := openCheckpoints(folder{options(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				reads++
+			}
+			return nil
+		}))).FS, dir, new(sync.Map)})
+		must(t, err)
+		return c
+	}
+	m := &chain.Manifest{Height: 9, Chunks: make([]chain.ChunkInfo, 3), Epoch: chain.New(network.Roster, network.Scheme).Epoch()}
+	complete := func(c *checkpoints, from uint64, indexes ...int) bool {
+		for _, index := range indexes {
+			must(t, c.put([]chain.Chunk{{From: from, Index: index, Data: chain.EncodeBalances([]int64{1, 2})}}))
+		}
+		reads, m.From = 0, from
+		must(t, c.complete(m))
+		return c.isComplete(from)
+	}
+	c := open()
+	if !complete(c, 1, 0, 1, 2) || reads > 0 {
+		t.Errorf("a whole checkpoint is not complete, or took %d reads", reads)
+	}
+	if complete(c, 2, 0, 2) {
+		t.Error("a chunk of the checkpoint before made up for a missing one")
+	}
+	c.close()
+	if c = open(); !complete(c, 2, 1) || reads != 2 {
+		t.Errorf("after a start, the checkpoint is not complete, or took %d reads for its two older chunks", reads)
+	}
+	c.close()
 }
 
 // BenchmarkPacking has balances as a bank's might be: a tenth are empty, and the rest are log-normal, with a median of 1,000.00.
