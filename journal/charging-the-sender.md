@@ -27,7 +27,7 @@ Memo keys are now indexed by processor, so one's rotations cost nothing for anot
 | Cancel a slow judgement when its turn ends | With round trips longer than a turn, it might never finish |
 
 **Effect.** In simulated time with round trips of 100 ms, 1,000 false returns in as many blocks cost at most 144 questions, where each had cost one. Reading ahead accounts for up to 128, and stops at the first lie.
-Behind 2,000 messages that take 30 ms each, another payer's 2,000 are made within a second. By counting turns, that is a minute. Neither was measured with real processes.
+Behind 2,000 messages that take 30 ms each, another payer's 2,000 are made within a second. By counting turns, that is a minute. Neither was measured with real processes. The scripts that first showed 111, 290 and 291 on real processes passed once each.
 
 **Left.**
 
