@@ -144,6 +144,8 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Tables for frequent keys](tables-for-frequent-keys.md): Ed25519 in half the time, with the same verdicts; BLS had little left.
 - [Hashing side by side](hashing-side-by-side.md): two small kernels for SHA-256 win back most of what salted leaves cost.
 - [Executing from rows](executing-from-rows.md): a benchmark of what one more payment costs, an eighth off the ledger, two targets missed, and why the next step is a new format.
+- [What a validator spends besides execution](a-validators-fixed-cost.md): tables that come sooner, huge pages and fewer wake-ups gain 7%; the rest of the profile is flat.
+- [One leaf for the signature, the payer and the payee was not built](one-leaf-for-all.md): a tenth off a transfer is not worth a third format of receipts.
 - [Less between a draft and its vote, and after a seal](handing-over.md): credits are hashed as they come, and the prover takes over execution's work.
 - [Three million a second on four validators](millions.md): what capped the rate, and why four million is missed.
 - [Votes first, and what the runtime can still save](votes-first.md): votes overtake batches; the runtime had only 2% more to give.

@@ -63,7 +63,7 @@ One run of the old code did not finish, and one profile of the new was lost. The
 
 Of a transfer's 260 ns in the ledger, 86 are 2.8 blocks of SHA-256 and 32 are two cache misses. The kernel takes 25 to 28 ns a block, and its bare instructions 21 to 24. A hold has about 8.5 blocks.
 Outside the ledger no line of the profile is over 15 ns: the disk's write and sync, the sockets, AES-GCM, and signatures. All copies in and out of TLS together are under 8.
-So the next large step is to hash less, which is a new format. By counting, one leaf for the signature, the payer and the payee would save 0.65 blocks of a transfer at 200,000 a second, 0.9 at 600,000, and about four of a hold.
+So the next large step is to hash less, which is [a new format](one-leaf-for-all.md). By counting, one leaf for the signature, the payer and the payee would save 0.65 blocks of a transfer at 200,000 a second, 0.9 at 600,000, and about four of a hold.
 
 ## What failed, or was not built
 

@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: a4762cf. Status: current.
 
+*Keys now [get a narrow table first](a-validators-fixed-cost.md), and sooner.*
+
 **Problem.** Among 960 validators at 200,000 transfers a second, Ed25519 took 18% of a validator and BLS 14%. Each second has about 1,200 bundles
 from 60 writers, and 90 proposals. Bundles were [checked in batches](cheaper-signatures.md) already.
 

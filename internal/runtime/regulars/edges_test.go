@@ -109,9 +109,9 @@ func TestEveryPathFollowsTheRule(t *testing.T) {
 	all, want, every, half := oddSignatures(t), map[keys.Signed]bool{}, New(), New()
 	for _, s := range all {
 		if want[s] = byTheRule(s); every.tables[s.Key] == nil {
-			every.tables[s.Key] = &regular{negated: tableOf(s.Key, narrowWidth)}
+			every.tables[s.Key] = &regular{negated: tableOf(s.Key, wideWidth), wide: true}
 			if len(every.tables)%2 == 0 {
-				half.tables[s.Key] = new(*every.tables[s.Key])
+				half.tables[s.Key] = &regular{negated: tableOf(s.Key, narrowWidth)}
 			}
 		}
 	}
@@ -146,7 +146,7 @@ func TestVerdictsHoldWhileTablesAreBuilt(t *testing.T) {
 	var checkers sync.WaitGroup
 	for checker := range 4 {
 		checkers.Go(func() {
-			for i := range tableGap {
+			for i := range wideAfter {
 				key, message := keys.FromSeed([32]byte{byte(i % 3)}), canon.Hash{byte(checker), byte(i)}
 				s := keys.Signed{Key: key.Public(), Message: message, Signature: key.Sign(message)}
 				if got := keys.VerifyEach([]keys.Signed{shifted(s, big.NewInt(1)), s}); got[0] || !got[1] {
