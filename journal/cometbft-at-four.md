@@ -28,5 +28,16 @@ CometBFT's check three Ed25519 signatures. That is the price of a receipt that i
 It was not changed. Sharing the check among a process's clients would only flatter the benchmark, and skipping blocks without news would not help, since nearly every processor has entries in each.
 Why the p99 is so far above the median with rounds of 100 ms was not traced.
 
+**Again on 2027-01-10,** before and after [cheaper tables and fewer wake-ups](a-validators-fixed-cost.md). The commands were the same, but at 300,000 a second, on three cores of a busy machine. Every transfer was answered.
+
+| System | Committed, thousands a second | p50, ms | p99, ms | CPU, s |
+|---|---|---|---|---|
+| CometBFT | 297, 300, 292 | 108, 224, 224 | 202, 433, 440 | 17, 15, 15 |
+| Tidewater at ecb49e2 | 228, 185, 227 | 1,256, 1,742, 905 | 4,218, 5,206, 3,715 | 24, 26, 21 |
+| Tidewater at c541d35 | 249, 206, 177 | 796, 1,158, 1,892 | 2,146, 5,234, 6,492 | 23, 25, 26 |
+
+CometBFT wins, and those changes do not show. Of Tidewater's 24 s in a profile, the clients' BLS checks were 10, the rest of the clients and the load 6, the validators' BLS 3, and the rest of the validators 5.
+So without the clients' pairings the two would use about the same CPU, and nothing in a validator can close the gap. Clients would have to check fewer seals, which means fewer heights and a longer wait.
+
 **One processor with portable receipts** drove 250,000 a second with a p99 of 93, 92 and 93 ms. It shared its four cores with all four validators, and all of them took 11 s of CPU.
 On another machine the client, with the load's generator and recorder, took 2.3 µs for a transfer. Its one loop had 0.9 of that, and receipts 0.3.
