@@ -27,6 +27,8 @@ type readahead struct {
 	pieces  []*piece       // ascending and apart
 	request uint64
 	weight  int // the usual bytes of a fetched block
+	// owing has, for each source that has not answered since it was asked for blocks, when that was first.
+	owing map[ledger.ValidatorID]time.Time
 }
 
 // piece is some consecutive blocks.
@@ -46,6 +48,20 @@ func (r *readahead) weigh(size int) {
 
 func (r *readahead) heavy() bool { return r.weight*heavyBlocks >= askedBytes }
 
+// asking notes a request, whether its own or the Syncer's.
+func (r *readahead) asking(id ledger.ValidatorID) {
+	if s := r.syncer; s.eager && s.env.Now.Sub(r.owing[id]) > passOverFactor*s.env.Timing.Heartbeat {
+		r.owing[id] = s.env.Now
+	}
+}
+
+// stalls reports whether a source has left a request open for longer than answers take. One that trickles is thus waited for only once.
+func (r *readahead) stalls(id ledger.ValidatorID) bool {
+	e := r.syncer.env
+	waited := e.Now.Sub(r.owing[id])
+	return r.heavy() && waited > min(r.patience(), e.Timing.Heartbeat) && waited <= passOverFactor*e.Timing.Heartbeat
+}
+
 // step queues the pieces that have come, and asks for more.
 func (r *readahead) step() {
 	s := r.syncer
@@ -61,6 +77,7 @@ func (r *readahead) step() {
 	if !s.eager || s.noted != nil || s.later != nil || s.disputed != nil {
 		r.drop(func(*piece) bool { return true })
 		r.fetcher = nil
+		clear(r.owing)
 		return
 	}
 	if r.heavy() && s.failures <= 1 {
@@ -139,7 +156,7 @@ func (r *readahead) newPiece(first, count uint64) *piece {
 		Accept: func(from ledger.ValidatorID, m wire.Message) (fetch.Verdict, error) { return r.accept(p, from, m) },
 		Size:   func() int { return int(count) * r.weight },
 		Among: func(id ledger.ValidatorID) bool {
-			return s.grids.Current.IsNear(id) && !s.peers.Lags(id) && !slices.Contains(s.spared, id)
+			return s.grids.Current.IsNear(id) && !s.peers.Lags(id) && !r.stalls(id) && !slices.Contains(s.spared, id)
 		},
 	}
 	r.fetcher.Add(p.task)
@@ -166,6 +183,7 @@ func (r *readahead) accept(p *piece, from ledger.ValidatorID, m wire.Message) (f
 // receive reports whether an answer is to one of its own requests, and if so takes it.
 func (r *readahead) receive(from ledger.ValidatorID, request uint64, m wire.Message) bool {
 	own := request&aheadRequests != 0
+	delete(r.owing, from)
 	if own && r.fetcher != nil {
 		r.fetcher.Receive(r.syncer.env.Now, from, request, m)
 	}
@@ -186,6 +204,7 @@ func (r *readahead) onBreak(peer ledger.ValidatorID) {
 // Ask implements fetch.Host.
 func (r *readahead) Ask(peer ledger.ValidatorID, build func(request uint64) wire.Message) uint64 {
 	r.request = (r.request + 1) | aheadRequests
+	r.asking(peer)
 	r.syncer.env.Send(peer, build(r.request))
 	return r.request
 }
