@@ -18,15 +18,19 @@ That is 4 million open holds. The busiest processor has 1.7 million, and a payee
 ## Measurements
 
 `scripts/memory.sh` runs four validators with 150 million accounts. For the preset, it sends holds with memos of 350 bytes through the library, 42% of them from one processor. They have an instant payment's size, but not its two claims.
-Each row is one run, and no answer was wrong or missing. An idle validator had 1,459 MiB.
+Each row is one run, and no answer was wrong. An idle validator had 1,459 MiB.
 
 | Network | Load | Where | Most memory of a validator |
 |---|---|---|---|
 | Usual, 60 processors | 15.7 million new accounts, 1.04 million holds and 246,000 freezes, which fill those quotas | Two cores | 1,743 to 1,790 MiB |
 | The same, with rounds of 300 ms | That, and then 60,000 transfers a second for 40 s | Two cores | 1,798 to 1,833 MiB |
 | `instant`, 6 processors | 40,000 holds a second, each accepted after 100 s, so 4 million are open. None was `over_quota` | Two cores | 1,968 to 1,994 MiB, and 8 to 10 µs of CPU for each |
+| The same | 70,000 a second for 45 s, each accepted after 19 s. The cores were too few: a p99 of 43 s | Two cores | 1,875 to 1,909 MiB |
+| `instant`, 60 processors | **200,000 a second** for 45 s, each accepted after 19 s. None was `over_quota`, but the median wait was 31 s, and 312,819 of 9 million had no answer 60 s later | 32 cores | 2,244 to 2,405 MiB, and 10 to 12 µs |
 
-So the defaults fit in 2 GB, which is 1,907 MiB, with little to spare. These runs had no profiles, which are on disk, and no gateway asked for the holds of its accounts, which builds two more tables.
+**So the peak was missed,** although the machine was a quarter busy, and each validator used under one core.
+
+The defaults fit in 2 GB, which is 1,907 MiB, with little to spare. These runs had no profiles, which are on disk, and no gateway asked for the holds of its accounts, which builds two more tables.
 A full room of the preset is ten times the usual one of 337 MiB, which gives 5.2 GB with the balances.
 
 **A wrong guess.** With 60 processors on two cores, the preset seemed to carry under 10,000 holds a second. The sixty clients were using those cores to verify seals.
