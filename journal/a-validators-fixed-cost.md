@@ -85,4 +85,5 @@ All but the fuzzer and `purego` ran again after the changes.
 Then two validators of each program ran under protocol 5. They carried 30,000 instant payments with claims and memos, and 200,000 holds with terms and receipts. Meanwhile one was killed, and one of each program was wiped.
 Every answer agreed with an audit, and 537f0ad's own audit accepted all four logs.
 
-**One thing was seen and not traced.** On three cores, after ten million transfers and a restart of all four validators, sixty new clients were still connecting after 150 s, and once after ten minutes. It was the same before these changes.
+**One thing was seen and not mended.** On three cores, after ten million transfers and a restart of all four validators, sixty new clients were still connecting after 150 s, and once after ten minutes. It was the same before these changes.
+A validator then spent 0.08 core on updates from its disk, which is about its [least budget](one-budget.md). It reads and proves each block again for each client, and the log grew by twenty blocks a second meanwhile. Whether that is the whole cause is not known.
