@@ -25,7 +25,7 @@ Whether the sources' budget lengthened the answers cannot be told from the trace
 All but the last two of these apply only to blocks of 64 KiB or more. Lighter ones are replayed too quickly to matter.
 
 - A replaying validator keeps a proved height ahead of itself, and wants four answers in a row before it believes that an old block is the last.
-- It reads ahead through the common fetcher, in pieces of 1 MiB. The pace of the replay is unchanged. The old way of asking remains for the next block, so the fetcher can only save time.
+- It reads ahead through the common fetcher, in pieces of 1 MiB. The pace of the replay is unchanged. The old way of asking remains for the next block, so a replay never depends on the fetcher.
 - It fetches no single batch while blocks are coming.
 - A copy of a batch beyond the window counts as spare.
 - A block of several full rounds counts for as many, when a checkpoint is weighed. At that run's size, a checkpoint must now spare about two minutes of log. That is calculated, and was not run.
@@ -72,6 +72,18 @@ The ranges overlap. These machines had time to spare, and did not show the failu
 The simulator's blocks are too light to be read ahead. With that forced for every block, 192 seeds passed.
 Sixteen real validators on three cores, at 50,000 a second, had a region cut off for 30 s, which voted again after 5 s. Four were then wiped among sources that lie and crawl, and voted after 10 s. An audit agreed with all 4.25 million answers.
 
+Those sixteen also alternated twice with 537f0ad, at 90,000 a second and 15 million accounts. Other work shared their three cores.
+
+| | 537f0ad | After |
+|---|---|---|
+| After a cut of 30 s: all vote after, s | 12, 14 | 5, 6 |
+| The p99 of the worst 10 s | 0.9, 1.3 s | 0.9, 0.9 s |
+| Five restart: all vote after, s | 14, 12 | 9, 10 |
+| The p99 of the worst 10 s | 1.2, 0.8 s | **2.6, 2.4 s** |
+
+**So a restart cost payers more than under 537f0ad, and we do not know why.** Four more runs gave 2.4, 2.7, 2.4 and 6.2 s. The code before this entry gave 1.0 and 1.9 s, and this code without reading ahead 2.2 and 2.1 s.
+The waits were longest in the first three seconds. Five replayers at a third of a core each may take over half of those cores.
+
 ## What is still missed
 
 A replay cost 25 ms of CPU for each MB on the fleet, or 0.12 core to keep level with the log. Over half of that is execution.
@@ -85,4 +97,5 @@ A replay cost 25 ms of CPU for each MB on the fleet, or 0.12 core to keep level 
 
 - That reading ahead should pass over the sources that had been slow. On a full machine every source seems slow, so it read nothing ahead.
 - That a stretched skew kept validators near the present asking for batches. It is stretched by 400 ms at most.
+- That reading ahead could only save time. It learnt for itself who trickles, so three such neighbours cost 9.7 s, and `TestAReplayPassesOverSourcesThatTrickle` failed. Both ways of asking now share that, and it is 5.2 s on eight seeds.
 - A first test of lagging sources passed without the fix, since an honest one happened to be asked at the one moment that matters.

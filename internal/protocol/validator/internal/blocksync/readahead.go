@@ -20,7 +20,7 @@ const (
 )
 
 // readahead fetches heavy blocks that are proved to exist, in small pieces from several neighbours at once, before the replay needs them.
-// It only saves time. It never asks for the next block, and whatever it fails to bring is asked for by the Syncer when that is next.
+// It never asks for the next block, and whatever it fails to bring is asked for by the Syncer when that is next.
 type readahead struct {
 	syncer  *Syncer
 	fetcher *fetch.Fetcher // nil unless a replay is under way
