@@ -56,6 +56,11 @@ It now avoids only a leader that has answered. With one writer's updates kept of
 So credit had already ended the growth for real writers, and this is a small gain. If two validators must also send the whole load as updates, they are over 90% full, and the backlog stayed at 3 to 8 s before this change. That was not run again.
 The older test's senders heed neither bookings nor credit, and its case of a half is still expected to fail.
 
+## A seed that these changes turned up
+
+With seed 3974 of `everything`, a writer never loaded its mirror. Checkpoints lasted about a second, and one of four validators was silent. Each load lost its checkpoint while it waited for that one, and then went on asking for 21 s, although the other three had said that it was gone.
+A load now begins again at a newer checkpoint once a quorum have said so.
+
 ## Not reached
 
 No change at the sender ends 121, or what is left of 292: with one lane, every bundle must pass that leader, and members cannot see bookings. The writer already does what 123 allows. 140 is the sum of the mesh's bounds on what liars may send, which credit does not limit.

@@ -120,6 +120,9 @@ const maxAsks = 12
 // Stuck reports whether so many have been asked that it would be better to ask for something else.
 func (x *Fetch) Stuck() bool { return x.asked > maxAsks }
 
+// Disowned reports whether a quorum have said that they lack it. In a small fleet that is long before it is Stuck, if one is silent.
+func (x *Fetch) Disowned(fleet int) bool { return len(x.gone) >= ledger.Quorum(fleet) }
+
 // Step takes a fetch's answers, and asks another validator if it is time. Once an answer has been accepted, it
 // returns who gave it.
 func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {

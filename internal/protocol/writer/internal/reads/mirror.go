@@ -150,7 +150,7 @@ func (m *mirror) step() {
 		m.env.WakeAfter(time.Millisecond)
 		return
 	}
-	if m.load == nil || m.load.stuck() && m.load.checkpoint != m.head.Header().Checkpoint {
+	if m.load == nil || m.load.stuck(len(m.head.Newest().Fleet)) && m.load.checkpoint != m.head.Header().Checkpoint {
 		m.beginLoad(m.head.Header().Checkpoint)
 	}
 	m.stepFetches(m.load)
@@ -173,8 +173,8 @@ func (m *mirror) step() {
 }
 
 // stuck reports whether validators seem to have let go of the checkpoint, or of the blocks after it.
-func (l *load) stuck() bool {
-	return slices.ContainsFunc(l.fetches, (*follow.Fetch).Stuck)
+func (l *load) stuck(fleet int) bool {
+	return slices.ContainsFunc(l.fetches, func(x *follow.Fetch) bool { return x.Stuck() || x.Disowned(fleet) })
 }
 
 func (m *mirror) stepFetches(l *load) {
