@@ -295,7 +295,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [T6: a store that was loaded twice had two scrubs](bug-t6-two-scrubs.md): they raced in tests that ran for over five seconds. Only the first load starts one.
 - [T7: tests with real sockets that needed a quick machine](bug-t7-tests-that-needed-a-quick-machine.md): their race builds no longer run beside all the others.
 - [T8: a console missed a replaced log, and other unsteady tests](bug-t8-unsteady-tests.md): it hears its witnesses before it shows new blocks.
-- [T9: four verdicts by luck](bug-t9-verdicts-by-luck.md): a call left a goroutine behind, a move could go unnoticed, and the race detector can crash.
+- [T9: five verdicts by luck](bug-t9-verdicts-by-luck.md): a stalled committee could stay so for good, a call left a goroutine behind, a move could go unnoticed, and the race detector can crash.
 - [W1: one key was posted twice, by gateways with different horizons](bug-w1-a-key-posted-twice.md): the processor's tip now bounds the dates of keys that were logged early.
 - [W2: a chain was refused, and then posted](bug-w2-conflict-and-then-posted.md): a forgotten key is no conflict, and what a writer's own bundle may yet log is not called forgotten.
 - [W2r: a return with a young key was `forgotten`](bug-w2r-return-of-an-old-payment.md): the log is searched for an old payment's earlier returns.

@@ -128,3 +128,16 @@ func TestOnePauseRestartsOthersTimeAndTwoStretchIt(t *testing.T) {
 		t.Errorf("after two, others' time runs from %v, and the deadlines are %+v", p.PausedUntil(), twice)
 	}
 }
+
+// The seal may close a stalled committee's slot as soon as it is due. Here each committee is alone in its lane.
+func TestAStalledCommitteeProposesNoLaterThanItsRoundIsDue(t *testing.T) {
+	p, fleet := started()
+	for range 20 {
+		p.HeedLateness(-time.Second)
+	}
+	fleet.Commit(testnet.Content{Fenced: []int{0}})
+	round := p.env.Round() + 1
+	if stalled, working := p.ProposeAt(round, 0).Sub(p.Due(round)), p.ProposeAt(round, 1).Sub(p.Due(round)); stalled > 0 || working <= 0 {
+		t.Errorf("it proposes %v after its round is due, and one that works %v", stalled, working)
+	}
+}
