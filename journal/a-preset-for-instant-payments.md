@@ -27,8 +27,11 @@ Each row is one run, and no answer was wrong. An idle validator had 1,459 MiB.
 | `instant`, 6 processors | 40,000 holds a second, each accepted after 100 s, so 4 million are open. None was `over_quota` | Two cores | 1,968 to 1,994 MiB, and 8 to 10 µs of CPU for each |
 | The same | 70,000 a second for 45 s, each accepted after 19 s. The cores were too few: a p99 of 43 s | Two cores | 1,875 to 1,909 MiB |
 | `instant`, 60 processors | **200,000 a second** for 45 s, each accepted after 19 s. None was `over_quota`, but the median wait was 31 s, and 312,819 of 9 million had no answer 60 s later | 32 cores | 2,244 to 2,405 MiB, and 10 to 12 µs |
+| The same, with the data in memory | That, for 35 s. All were answered: a median of 27 s, and a p99 of 57 s | 32 cores | 2,278 to 2,442 MiB |
+| `instant`, 6 processors, likewise | The same, and it kept up: a median of 19.6 s and a p99 of 22.5 s, of which 19 are the payee's | 32 cores | 2,384 to 2,467 MiB, and 6 to 8 µs |
 
-**So the peak was missed,** although the machine was a quarter busy, and each validator used under one core.
+**So the peak was carried with six processors, and missed with sixty.** The cause is not known. It is not the disk, which I had guessed, nor a quota of holds, and the machine was a quarter busy.
+The busiest processor has the same rate in both. All sixty clients ran in one process, so try them on several load machines first. A client also accepts only 16 MiB of pending memos, which at that rate is 0.6 s.
 
 The defaults fit in 2 GB, which is 1,907 MiB, with little to spare. These runs had no profiles, which are on disk, and no gateway asked for the holds of its accounts, which builds two more tables.
 A full room of the preset is ten times the usual one of 337 MiB, which gives 5.2 GB with the balances.
