@@ -196,6 +196,7 @@ func (l *Local) describe(options Options) error {
 		if l.Gateways[p], err = l.Dir.gateway(program, ledger.ProcessorID(p), plan.Gateways[p]); err != nil {
 			return err
 		}
+		l.Gateways[p].Env = gatewayThreads(len(l.Gateways))
 		if options.Directory != "" {
 			l.Gateways[p].Command = append(l.Gateways[p].Command, "--directory", options.Directory)
 		}

@@ -73,6 +73,16 @@ func (d Dir) validators(program string, plan *Plan) (own []Validator) {
 	return own
 }
 
+// gatewayThreads divides a large machine among some gateways, with room for the load. Each would collect its garbage on every core,
+// and stall the others' writers meanwhile. See journal/instant-floors.md.
+func gatewayThreads(gateways int) (env []string) {
+	const least = 8
+	if threads := max(least, runtime.GOMAXPROCS(0)*7/8/gateways); gateways > 1 && threads < runtime.GOMAXPROCS(0) {
+		env = append(env, fmt.Sprint("GOMAXPROCS=", threads))
+	}
+	return env
+}
+
 // Alive reports whether a process runs. One that has ended but has not been reaped does not, once all
 // of its threads are gone, and with them its sockets and locks.
 func Alive(pid int) bool {
