@@ -135,6 +135,7 @@ The readers, reviewers and testers in these entries were language models that ha
 
 ## Speed
 
+- [Payments that shut out their answers](payments-that-shut-out-their-answers.md): waiting payments get only half of a token's connections.
 - [Instant payments at the largest processor's rate](instant-rate.md): pages and shares, a cheaper check of messages, and waiting without searching.
 - [Measuring the wait without flattering it](measuring.md): the clock starts when a transfer is due, and a missing answer is an infinite wait.
 - [The cost model](cost-model.md): charge for work at the core's edges, to try ideas for the fleet on one machine.

@@ -27,7 +27,9 @@ const (
 	Decoders              // of those
 	BodyBytes             // of large bodies, until they are answered
 	MessageBytes          // of ISO 20022, until they are answered
-	QueuedBytes           // of those that were answered in a stall, until they are submitted
+	Payments              // messages of those that pay
+	PaymentBytes          // of those
+	QueuedBytes           // of messages that were answered in a stall, until they are submitted
 	DrainedBytes          // of those, while they are being submitted
 	Parsers               // of those messages
 	SmallParsers          // of those of them that are small
@@ -39,7 +41,7 @@ const (
 
 var resourceNames = [resources]string{
 	"connections", "reads", "streams", "bodies that are still arriving", "bodies that are being parsed",
-	"bytes of large requests", "bytes of messages that await answers",
+	"bytes of large requests", "bytes of messages that await answers", "messages of payments that await answers", "bytes of payments that await answers",
 	"bytes of queued messages", "bytes of queued messages that are being submitted", "messages that are being read",
 	"small messages that are being read", "lines of pages that are being made or sent", "lines of small pages that are being made or sent",
 	"receipts",
@@ -63,7 +65,9 @@ func defaultLimits(connections int) Limits {
 		Uploads:      {Each: 128},
 		Decoders:     {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},
 		BodyBytes:    {Each: 3 * api.MaxBody, All: 6 * api.MaxBody},
-		MessageBytes: {Each: 64 << 20},
+		MessageBytes: {Each: 80 << 20},
+		Payments:     {All: int64(connections / 2)},
+		PaymentBytes: {Each: 64 << 20},
 		QueuedBytes:  {Each: 64 << 20},
 		DrainedBytes: {Each: 2 << 20},
 		Parsers:      {Each: int64(max(1, runtime.GOMAXPROCS(0)/2))},

@@ -80,6 +80,8 @@ type Problem struct {
 
 	// RetryAfter is that header. A problem that may pass is sent with at least a second.
 	RetryAfter time.Duration `json:"-"`
+	// Close ends the connection of such a problem, which its caller would otherwise hold while it waits.
+	Close bool `json:"-"`
 }
 
 // Problemf returns a problem whose detail should say both what is wrong and what to do.
@@ -119,7 +121,11 @@ func (p *Problem) ContentType(string) string { return "application/problem+json"
 func (p *Problem) GetHeaders() http.Header {
 	switch {
 	case p.Passing():
-		return http.Header{"Retry-After": {strconv.Itoa(max(1, int(p.RetryAfter/time.Second)))}}
+		header := http.Header{"Retry-After": {strconv.Itoa(max(1, int(p.RetryAfter/time.Second)))}}
+		if p.Close {
+			header.Set("Connection", "close")
+		}
+		return header
 	case p.Code == Unauthenticated:
 		return http.Header{"Www-Authenticate": {"Bearer"}}
 	}

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strconv"
@@ -49,6 +50,9 @@ func (l layout) transactionType() *elementType {
 
 // Pays reports whether the family's transactions are new payments.
 func (f Family) Pays() bool { return f == CreditTransfer || f == Initiation }
+
+// MayPay is true of every message whose family Pays, and of few others. It needs no parsing, since a name cannot be escaped.
+func MayPay(message []byte) bool { return bytes.Contains(message, []byte("CstmrCdtTrf")) }
 
 func (f Family) definition(ed edition) string {
 	const hundred = 100 // gives two digits

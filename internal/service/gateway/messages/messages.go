@@ -144,6 +144,13 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	who, size := admission.ShareOf(in.Request), int64(len(data))
+	if iso20022.MayPay(data) {
+		done, p := admission.Paying(ctx, size)
+		if p != nil {
+			return nil, p
+		}
+		defer done()
+	}
 	if p := who.Take(admission.MessageBytes, size); p != nil {
 		return nil, p
 	}
