@@ -135,6 +135,7 @@ The readers, reviewers and testers in these entries were language models that ha
 
 ## Speed
 
+- [What an instant payment must cost, and why it keeps four entries](instant-floors.md): every answer is audited; a parser of our own would save an eighth, and two entries 4%.
 - [Payments that shut out their answers](payments-that-shut-out-their-answers.md): waiting payments get only half of a token's connections.
 - [Instant payments at the largest processor's rate](instant-rate.md): pages and shares, a cheaper check of messages, and waiting without searching.
 - [Measuring the wait without flattering it](measuring.md): the clock starts when a transfer is due, and a missing answer is an infinite wait.

@@ -7,6 +7,8 @@ and 70 + 70 µs of their gateways' CPU for each. `bench --via iso20022` and `scr
 
 ## Where it stands
 
+*[A later entry](instant-floors.md) has newer figures, and decides against two entries.*
+
 These are three runs each of `scripts/instant.sh`, on a 32-core AMD EPYC that also ran four validators and the load. No answer was wrong. Runs lasted 5 to 20 s.
 "Before" already has pages. Its first row alternated with the present code, and its others come from an earlier series on a like machine.
 

@@ -23,6 +23,6 @@ A model that tested instant payments, and had not written them, did this on real
 - A switch from protocol 4 between two readings of the protocol could let an old copy pass unchecked. That was found by reading, and has no test.
 - The guide said that 537f0ad ignores `limit`. It refuses it.
 
-**Left.** Without `--audit`, `bench` believes a status and a position that contradict no other payer's. It does not compare the payee's status with the payer's, and believes a delivery whose amount and text are changed alike.
+**Left.** *[Mended since.](instant-floors.md)* Without `--audit`, `bench` believes a status and a position that contradict no other payer's. It does not compare the payee's status with the payer's, and believes a delivery whose amount and text are changed alike.
 
 **Not tried.** Lying validators, cuts, TLS, recalls in shares under faults, c7b185c, and memory above 2,500 payments a second.
