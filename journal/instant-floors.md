@@ -14,7 +14,18 @@ Comparing the payer's statuses with the payee's was the other option. It needs n
 
 ## Where it stands
 
-RESULTS
+These are three runs each of `scripts/instant.sh` on an idle 32-core AMD EPYC, old and new in turn. No answer was wrong or missing, and the new program's were audited.
+
+| Offered a second | Before | Now | Both gateways' CPU, before | Now |
+|---|---|---|---|---|
+| 84,000, for 20 s | 66,600 to 72,000 settled; p99 6.1 to 8.8 s | **All settled; p99 686, 816, 974 ms** | 276 to 312 µs | 201 to 212 µs |
+| The same for 14 s, with 32 threads for each gateway | | 75,000 to 84,000 settled; p99 2.3 to 3.6 s | | 226 to 273 µs |
+| 30,000, for 8 s | p99 314 to 352 ms | p99 296 to 345 ms | 195 to 210 µs | 181 to 199 µs |
+| 8,000, one in a message, for 6 s | p99 713 to 946 ms | p99 561 to 617 ms | 1,171 to 1,248 µs | 958 to 1,010 µs |
+
+**The rate is met, narrowly, and the three targets for CPU are missed.** One JSON transfer still takes 120 to 125 µs on a busy machine.
+The second row shows that the rate needs the change to `dev`, which now gives each of two gateways 14 threads. With 32 each, they and the load have far more threads than the machine has cores.
+Gateways on machines of their own should need no such setting, but that was not measured. Nor was any run of over 20 s.
 
 ## The floor
 
@@ -66,3 +77,8 @@ The memo repeats the accounts and the reference, but without them it would be pa
 
 Each either weakens the rule of one verdict for an identifier, or changes how every reader finds a key. Neither could be made safe and tested across the switch in the time that protocol 6 had left, and the gain is at most 4% of the CPU and a tenth of the bytes.
 So protocol 6 has no rule for this, and **the target of two entries is missed.** A later protocol could still add one.
+
+## A copy with only a UETR, after a lost key
+
+`TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder` failed once during this work. It sends its copies in a map's order, and only a message with a derived key fetched lost taggers.
+So a payment with only a UETR got `PDNG` if it came first, with the false advice that sending it again would not help. A gateway now fetches them whenever it cannot read a copy's memo, and the test sends that copy first. Without the change that failed in three of four runs.

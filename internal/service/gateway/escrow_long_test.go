@@ -80,7 +80,8 @@ func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	for _, message := range []string{fresh, pacs008(credit(2, tag("TxId", used[0]), "2", "")), sample(t, "pain.001", "SUPPLIERS", used[0])} {
 		refused(t, b.payer, "POST", messages, strings.NewReader(message), api.Unavailable, "")
 	}
-	send(accepted(tag("UETR", uuid.NewString())), "ACSC") // a UETR needs no tagger
+	untagged := accepted(tag("UETR", uuid.NewString()))
+	send(untagged, "ACSC") // a UETR needs no tagger
 
 	b.Wipe(&b.Authority.Process)
 	b.Restart(&b.Authority.Process)
@@ -105,6 +106,7 @@ func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(short.DataDir, "taggers")))
 	b.Restart(&short.Process)
 	awaitPath(t, b.payer, "/readyz")
+	want(t, "a copy with only a UETR, before any other has brought the taggers back", report(untagged), first[untagged])
 	resendAll("once the release is beyond the horizon")
 	want(t, "what was paid", b.balances(t, 1)+" "+b.balances(t, 2), "-8000 8000 0 0")
 

@@ -132,13 +132,19 @@ func (x *exchange) compare(ctx context.Context, t *iso20022.Transaction, h *hold
 	case read && t.Repeats(&details, h.Time):
 		h.likeness = same
 	case read || !x.mayHoldDetails(ledger.Logged{Entry: h.Entry, Processor: x.Processor}):
-	case x.memos.Recognises(&h.Entry, t.Identity()):
+	case x.recognises(ctx, &h.Entry, t):
 		h.likeness = same
 	default:
 		h.likeness = unreadable
 		h.end, _ = x.paidAt(ctx, &iso20022.Payment{Logged: h.Logged}) // or it counts as open
 	}
 	return nil
+}
+
+// recognises reports whether a memo that cannot be read was made for a transaction. A message with only UETRs has not waited for lost taggers.
+func (x *exchange) recognises(ctx context.Context, logged *ledger.Entry, t *iso20022.Transaction) bool {
+	x.recovering.Do(func() { _ = x.escrow.Recover(ctx) }) // or it stays in doubt
+	return x.memos.Recognises(logged, t.Identity())
 }
 
 // isAlike reports whether a logged entry can be a copy of a transaction, as far as that shows without reading its memo.
