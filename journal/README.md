@@ -41,6 +41,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.
 - [Credit, and fences only where they help](pressure.md): a window of unlogged bytes for each writer, and what a trace of 960 validators showed of dead committees.
+- [Nine down on hosts that stand still](nine-down-on-slow-hosts.md): patience before a second try, a longer pipeline, a budget that follows the delay, and why a committee's own commit was not built.
 - [Nine faults in every committee, at the full rate](faults-at-peak.md): ask one; if it is late, ask more; keep whoever answers first. The seal's views outlast heights.
 - [What a failure costs](faults.md): short timeouts made single faults cheap and mass faults worse; what mended that, and what is still bad.
 - [A roster is trusted for a period](trust-period.md): one light client, anchors, and the liars of a grown fleet.

@@ -21,7 +21,7 @@ func pacedSealer(accounts uint32) *testnet.Sealer {
 func TestAReplayTakesMorePacesThanAVoter(t *testing.T) {
 	s := pacedSealer(10)
 	s.Seal()
-	honest := s.Execute(testnet.Content{Rounds: 19}).Header
+	honest := s.Execute(testnet.Content{Rounds: uint64(s.State.Epoch().Flight) - 1}).Header
 	for name, c := range map[string]struct {
 		change             func(*proof.Pace)
 		replayed, admitted bool

@@ -27,7 +27,7 @@ func newTimetable(protocol ledger.Protocol) *timetable {
 		g.Params.Round, g.Params.Window, g.Params.EpochRounds = 50*time.Millisecond, 48, 1<<16
 	}}).Roster
 	t := &timetable{State: epoch.New(roster), roster: roster, params: roster.Genesis.Params, now: testnet.Start}
-	t.choose = func(h *proof.Header) proof.Pace { return epoch.Tuned(t.params).Pace(t.State, h) }
+	t.choose = func(h *proof.Header) proof.Pace { return epoch.Tuned(t.params, ledger.Protocol5).Pace(t.State, h) }
 	t.seal(0, 0)
 	return t
 }
@@ -70,7 +70,7 @@ func TestTheFlightIsWhatTheFleetHasLatelySealed(t *testing.T) {
 				t.Errorf("at %d rounds a second, the last round to open is %v overdue already", roundsPerSecond, late)
 			}
 			began := table.now
-			for uint64(table.Flight) < epoch.MostFlight(table.params) {
+			for uint64(table.Flight) < epoch.AmpleFlight(table.params) {
 				if table.seal(150*time.Millisecond, 100); table.now.Sub(began) > 3*time.Second {
 					t.Fatalf("3 s after %d rounds a second, the flight is still %d", roundsPerSecond, table.Flight)
 				}
@@ -87,7 +87,7 @@ func TestNoHeaderClosesTheGateOrAdvancesTheTimetable(t *testing.T) {
 			before := table.State
 			table.seal(1<<random.IntN(42), uint64(random.IntN(1<<random.IntN(6))))
 			if table.Gate(table.Round) < before.Gate(before.Round) || table.Origin < before.Origin || table.Flight < 2 ||
-				uint64(table.Flight) > epoch.MostFlight(table.params) || table.Gate(table.Round) > table.Horizon(table.params) {
+				uint64(table.Flight) > epoch.AmpleFlight(table.params) || table.Gate(table.Round) > table.Horizon(table.params) {
 				t.Fatalf("round %d with a flight of %d follows round %d with %d", table.Round, table.Flight, before.Round, before.Flight)
 			}
 		}

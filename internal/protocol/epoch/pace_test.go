@@ -31,7 +31,7 @@ func TestProtocol3IsPacedAsItAlwaysWas(t *testing.T) {
 
 func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
 	table := newTimetable(ledger.LatestProtocol)
-	tunings := []epoch.Tuning{epoch.Tuned(table.params), epoch.Tuned(table.params)}
+	tunings := []epoch.Tuning{epoch.Tuned(table.params, ledger.Protocol5), epoch.Tuned(table.params, ledger.Protocol5)}
 	tunings[1].Most, tunings[1].Span = tunings[1].Most*5/6, tunings[1].Span*5/6
 	table.choose = func(h *proof.Header) proof.Pace {
 		h.Pace = tunings[h.Height/50%2].Pace(table.State, h)
@@ -48,7 +48,7 @@ func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
 func TestALiarCannotAddUpItsSlack(t *testing.T) {
 	for _, height := range []time.Duration{60 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
 		table := newTimetable(ledger.LatestProtocol)
-		voter, origin := epoch.Tuned(table.params), table.Origin
+		voter, origin := epoch.Tuned(table.params, ledger.Protocol5), table.Origin
 		table.choose = func(h *proof.Header) proof.Pace {
 			worst := voter.Pace(table.State, h)
 			for _, worsen := range []func(){func() { h.Pace.Flight-- }, func() { h.Pace.Origin += int64(time.Millisecond) }} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/send"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -18,7 +19,9 @@ func slowWorld(t *testing.T) *world {
 
 func (w *world) slowDown() {
 	w.drag = tick * 9 / 10
-	w.until("the flight has shrunk", func() bool { return w.State.Epoch().Flight <= 3 })
+	tuning := epoch.Tuned(w.State.Params(), w.State.Roster().Protocol)
+	tenth := uint64(tuning.Span/w.State.Params().Round)/10 + tuning.Spare
+	w.until("the flight has shrunk", func() bool { return uint64(w.State.Epoch().Flight) <= tenth })
 	w.run(20 * round)
 }
 

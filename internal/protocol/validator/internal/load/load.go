@@ -10,7 +10,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/pacemaker"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/slots"
@@ -39,6 +38,7 @@ type Gauge struct {
 
 	lately   usage // a moving average of what is logged in a span
 	sealedAt time.Time
+	delay    delay
 }
 
 // usage is some bytes, by book.
@@ -56,7 +56,7 @@ func (u *usage) add(book int, bytes float64) {
 
 // New returns the gauge of an idle log.
 func New(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store) *Gauge {
-	return &Gauge{env: e, pace: pace, slots: held, span: epoch.Tuned(e.Params).Span * 5 / 7, sealedAt: e.Now}
+	return &Gauge{env: e, pace: pace, slots: held, span: max(500*time.Millisecond, 8*e.Params.Round*5/7), sealedAt: e.Now}
 }
 
 // Sealed takes in a block.
@@ -70,6 +70,7 @@ func (g *Gauge) Sealed(s *env.Summary) {
 	for b := range env.Logged(s.Block) {
 		g.lately.add(b.ID.Processor.Book(), float64(b.Size())*float64(g.span)/max(took, memory))
 	}
+	g.noteDelay(s.Block, time.Duration(took), kept)
 }
 
 // budget returns how many bytes may be on their way. A fleet that is slow for another reason than its load must not
@@ -77,7 +78,7 @@ func (g *Gauge) Sealed(s *env.Summary) {
 func (g *Gauge) budget() float64 {
 	params := g.env.Params
 	least := float64(params.BatchBytes) * float64(params.Wave) * float64(g.span/3) / float64(params.Round)
-	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all)
+	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all) + g.delayed()
 }
 
 // backlog returns what waits in the slots that are due. Liars can fill their batches with what cannot be logged, or add

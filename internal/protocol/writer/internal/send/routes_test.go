@@ -19,7 +19,7 @@ func fourCommittees(stalled proof.Committees) (r *Routes, due time.Time) {
 		plan.Committees = append(plan.Committees, proof.Committee{Succession: []ledger.ValidatorID{id}})
 	}
 	schedule := &proof.Schedule{Origin: time.Unix(1000, 0).UnixNano(), Plan: plan, Views: make([]uint32, 4)}
-	schedule.Flight = uint8(epoch.MostFlight(params))
+	schedule.Flight = uint8(epoch.AmpleFlight(params))
 	r = NewRoutes(params, follow.NewPeers(nil, nil))
 	r.Adopt(schedule, schedule.Hash())
 	due = schedule.Due(params, 100)

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
+)
+
+// payFor pays at a rate, and returns the most transfers that have waited.
+func (h *timed) payFor(length time.Duration, perSecond int) (most int) {
+	const step = 25 * ms
+	for end := h.now + length; h.now < end; h.runFor(step) {
+		h.pay(perSecond / int(time.Second/step))
+		most = max(most, h.payer.waiting)
+	}
+	return most
+}
+
+func (m *machine) bury() {
+	m.kill()
+	m.faulty, m.dead = true, true
+}
+
+// holdCommits makes a member late with its vote on each header.
+func (m *machine) holdCommits(by time.Duration) {
+	m.delay(func(message wire.Message) time.Duration {
+		if v, ok := message.(*wire.Vote); ok && v.Committee == proof.Fleet && v.Phase == proof.Prepare {
+			return by
+		}
+		return 0
+	})
+}
+
+func TestACommitteeWithNoVoteToSpareIsGoneRoundUntilItHasOne(t *testing.T) {
+	t.Parallel()
+	playTimed(t, 1, Shape{Committees: 16, Size: 7}, func(h *timed) {
+		const short = 3
+		members := h.followers(short)
+		members[0].kill()
+		members[1].kill()
+		h.payFor(2*time.Second, 40_000)
+		from := h.referee.height()
+		h.payFor(time.Second, 40_000)
+		if under := h.headersWith(short, from); under > 1 || h.referee.head().Epoch.Stalled() != 0 {
+			h.fail("%d headers have needed its votes, and %v are stalled", under, h.referee.head().Epoch.Stalled())
+		}
+		members[0].start()
+		members[1].start()
+		h.payFor(5*time.Second, 400)
+		if h.referee.head().Block.Header.Stalled != 0 {
+			h.fail("writers still go round %v", h.referee.head().Block.Header.Stalled)
+		}
+	})
+}
+
+// headersWith returns how many headers after a height have a batch of a committee.
+func (w *world) headersWith(committee int, after uint64) (count int) {
+	for _, c := range w.referee.log[after+1:] {
+		if c.Block.Header.Endorsers.Has(committee) {
+			count++
+		}
+	}
+	return count
+}
+
+// The seal's leader and most committees' leaders count as few votes of the other committees as they can, and censor.
+func TestLiarsCannotSteerWritersToThemselves(t *testing.T) {
+	t.Parallel()
+	playTimed(t, 1, Shape{Committees: 16, Size: 7}, func(h *timed) {
+		at := h.referee.head().Epoch
+		var honest []ledger.ValidatorID
+		liars := []*machine{h.byID[h.referee.leader()]}
+		for c := range at.Plan.Committees {
+			if leader := h.byID[at.Leader(at.Plan, c)]; c < 12 && leader != liars[0] {
+				liars = append(liars, leader)
+			} else {
+				honest = append(honest, h.followers(c)[1].id)
+				h.followers(c)[0].bury() // so that the log has cause to doubt that committee
+			}
+		}
+		for _, m := range liars {
+			m.faulty = true
+			signerPicker(func(id ledger.ValidatorID) bool { return slices.Contains(honest, id) })(m)
+		}
+		h.payFor(3*time.Second, 4000)
+		if h.referee.head().Block.Header.Stalled == 0 {
+			h.fail("the liars have steered nobody, so this shows nothing")
+		}
+		for _, m := range liars {
+			censor(m)
+		}
+		h.pay(7000) // a bundle for each lane
+		h.requireAnswers(h.bound(1), time.Minute)
+	})
+}
+
+// Nine of thirty are dead, and two more stand still for a moment.
+func TestACommitteeThatIsNearlyThereCostsNoSecondTry(t *testing.T) {
+	t.Parallel()
+	playTimed(t, 1, Shape{Committees: 2, Size: 30}, func(h *timed) {
+		for _, m := range h.followers(0)[:9] {
+			m.bury()
+		}
+		h.payFor(2*time.Second, 4000)
+		for _, m := range h.followers(0)[9:11] {
+			m.holdCommits(550 * ms)
+		}
+		tries, from := h.result.Events["second_try"], h.referee.height()
+		h.payFor(400*ms, 4000)
+		if h.runFor(500 * ms); h.result.Events["second_try"] != tries || h.headersWith(0, from) == 0 {
+			h.fail("there were %d second tries, and %d headers with its batches", h.result.Events["second_try"]-tries, h.headersWith(0, from))
+		}
+	})
+}
