@@ -1,6 +1,8 @@
 # Credit, and fences only where they help
 
-Date: 2027-01-09. Commit: 99ada1f. Status: current. [A later entry](nine-down-on-slow-hosts.md) changes the budget, the pipeline and second tries.
+Date: 2027-01-09. Commit: 99ada1f. Status: current.
+
+[A later entry](nine-down-on-slow-hosts.md) changes the budget, the pipeline and second tries.
 
 ## The problem
 
