@@ -25,7 +25,10 @@ func anyDigits(pattern string) *regexp.Regexp {
 
 var (
 	// wholePart is an amount up to its comma. Its groups are a currency's sign, or the letters that may be a currency's name.
-	wholePart = anyDigits(`^[+\p{Pd}−]?(?:(\pL{0,3}\p{Sc})|(\pL+)\.?)?\pZ*(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
+	wholePart = anyDigits(`^'?[+\p{Pd}−]?(?:(\pL{0,3}\p{Sc})\pZ*[\p{Pd}−]?|(\pL+)\.?(?:\pZ[\p{Pd}−])?)?\pZ*` +
+		`(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
+	// unseen has the marks of direction and the like, which spreadsheets put around amounts in some languages.
+	unseen = regexp.MustCompile(`\p{Cf}`)
 	// lastPart begins what follows the comma of an amount: a digit, or the dash or equals sign that stands for no decimals.
 	lastPart = anyDigits(`^(\d|\p{Pd}|=(\PL|$|[A-Z]{3}([^\w(]|$)))`)
 	// identifier is what programs write as a reference, though it begins with a digit.
@@ -33,7 +36,8 @@ var (
 		`[0-9]{4,}$`,             // commaCheck judges it by the rest of the file
 		`(19|20|２０)\d\d[-/.年]\d`, // a year, and a month or a serial number
 		`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}`,
-		`[[:alnum:]]{24}`,
+		`[[:xdigit:]]{24}`,
+		`[0-7][0-9A-HJKMNP-TV-Z]{25}$`, // a ULID
 	}, "|") + `)`)
 )
 
@@ -53,12 +57,13 @@ var currencies = sync.OnceValue(func() map[string]bool {
 // isWritten reports whether a text begins with an amount that has a comma. Any number of decimals and any text may follow, as in
 // 1,2345 BTC or 12,05/2027.
 func isWritten(text string) bool {
-	whole := wholePart.FindStringSubmatch(text)
+	whole := wholePart.FindStringSubmatch(unseen.ReplaceAllString(text, ""))
 	if whole == nil || whole[2] != "" && !currencies()[strings.ToUpper(whole[2])] {
 		return false
 	}
-	rest, hasCurrency := text[len(whole[0]):], whole[1]+whole[2] != ""
-	return lastPart.MatchString(rest) && (hasCurrency || !identifier.MatchString(rest))
+	_, rest, _ := strings.Cut(text, ",")
+	hasCurrency := whole[1]+whole[2] != ""
+	return lastPart.MatchString(unseen.ReplaceAllString(rest, "")) && (hasCurrency || !identifier.MatchString(rest))
 }
 
 // isDigits reports whether a text has digits on both sides of any comma, and nothing else.

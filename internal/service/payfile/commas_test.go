@@ -135,6 +135,7 @@ func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
 		"12,50 net pay", "12,50;INV-1001", "12,50\tINV-1001", "12,-;INV-1001", "12,=", "12,５０", "12,٥٠", "12,50EUR/2027", "12,50€/2027",
 		"12,50-INV7", "12,50EUR2027", "12,50kr/2027", "12,50/2027", "12,50-01-2027", "12,-INV7", "12,=EUR", "12,5000 EUR", "1,200.5x7",
 		"12,05/2027", "1,2345 BTC", "1,23456789ETH", "1,2027 BTC", "1,2345/2027", "12,50%",
+		"12,50RF18539007547034123456789", "12,50NL91ABNA0417164300Rent2027", "1,200JahresabschlussPraemie", "12,\u200b50",
 	} {
 		for _, other := range []string{"", "2,0:1,1:2,5,Rent\n", "2,0:1,1:2," + rest + "\n"} {
 			if got, err := amountsOf("key,from,to,amount,reference\n1,0:1,1:2," + rest + "\n" + other); err == nil {
@@ -142,7 +143,7 @@ func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, cells := range []string{"EUR 1,2345", "₿1,2345"} {
+	for _, cells := range []string{"EUR 1,2345", "₿1,2345", "\u200f12,50", "\u200e€\u200e 12,50", "'12,50", "€ -12,50", "$-1,200", "EUR -12,50"} {
 		if got, err := amountsOf("key,from,to,reference,amount\n1,0:1,1:2," + cells + "\n"); err == nil {
 			t.Errorf("%q pays %v", cells, got)
 		}
