@@ -634,3 +634,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.
 - [A closed account can be reopened](undoing-a-theft.md): what a stolen key does to accounts can be undone; what the controls cost; a stale roster, and two gaps in audits.
 - [What a writer waits for](what-a-writer-waits-for.md): leaders report certificates, so a resend needs no seal; fewer copies in an overload; 122 with the real writer.
+- [A test of reopening and of commas](testing-reopening-and-commas.md): two holes in the rule for commas, and a stolen token can no longer fill the list of revocations.

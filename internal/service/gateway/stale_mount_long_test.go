@@ -129,3 +129,28 @@ func TestProtocol5PromisesNoRevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestAStolenTokenCannotFillTheListOfRevocations(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		stolen, err := tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay)
+		must(t, err)
+		g := n.ready(t, 0, gateway.Config{})
+		revoke := func(id ledger.User, wait string) error {
+			return g.Caller.Post(t.Context(), api.RevocationsPath+"?wait="+wait, api.Revocation{TokenID: id.String(), Processor: new(ledger.ProcessorID)}, new(api.Revoked))
+		}
+		madeUp := func(i int) ledger.User { return ledger.User{1, byte(i >> 8), byte(i)} }
+		for i := range tokens.MaxStrangers + 1 {
+			p, _ := errors.AsType[*api.Problem](revoke(madeUp(i), "1ms"))
+			if refused := p != nil && p.Code == api.InvalidParameter; refused != (i == tokens.MaxStrangers) {
+				t.Fatalf("made-up token %d gives %v", i, p)
+			}
+		}
+		must(t, revoke(madeUp(0), "1m"))
+		grants, err := tokens.Load(n.Dir.GatewayGrants(0))
+		must(t, err)
+		must(t, revoke(grants[len(grants)-1].ID(), "1m"))
+		if _, err := spendAt(t, g, stolen); !isUnauthenticated(err) {
+			t.Errorf("the token gives %v", err)
+		}
+	})
+}

@@ -41,7 +41,10 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := admission.Submitting(ctx); err != nil {
 		return nil, err
 	}
-	s.Tokens.Revoked.Want(id, admission.TokenOf(in.Request))
+	if !s.Tokens.Want(id, admission.TokenOf(in.Request)) {
+		return nil, api.Problemf(api.InvalidParameter, "this gateway does not know the token, and %d such tokens are revoked already; "+
+			"ask a gateway whose token file has it", tokens.MaxStrangers).At("token_id")
+	}
 	position, err := s.log(ctx, id)
 	const onlyHere = "this gateway refuses the token, but %v; revoke it in the token file of every gateway"
 	switch {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type Set struct {
 	file mounted.File
 	late chan *reading // if not nil, a read is under way
 	last atomic.Pointer[reading]
+
+	admitting sync.Mutex // for Want
 }
 
 // reading is the file at one moment. After an error it has no grants.

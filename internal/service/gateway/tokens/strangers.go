@@ -1,0 +1,34 @@
+package tokens
+
+import (
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// MaxStrangers bounds the revoked tokens that the file does not name. Anyone can make up their IDs, so without it a stolen token
+// could fill the log's list for good. It leaves room even if a thief reaches fifteen gateways during one stall.
+const MaxStrangers = ledger.MaxRevocations / 16
+
+// Want is Revoked.Want for a caller's request. It does nothing, and returns false, for a stranger beyond MaxStrangers.
+func (s *Set) Want(id, by ledger.User) bool {
+	s.admitting.Lock()
+	defer s.admitting.Unlock()
+	if !s.Knows(id) && s.strangers() >= MaxStrangers {
+		return false
+	}
+	s.Revoked.Want(id, by)
+	return true
+}
+
+func (s *Set) strangers() int {
+	named, found := s.last.Load().ids, map[ledger.User]bool{}
+	for _, ids := range []*sync.Map{&s.Revoked.wanted, &s.Revoked.logged} {
+		for key := range ids.Range {
+			if id := key.(ledger.User); !named[id] && s.Revoked.Has(id) {
+				found[id] = true
+			}
+		}
+	}
+	return len(found)
+}
