@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,8 +29,12 @@ var ErrUnchecked = errors.New("the sender has sent too many false returns for th
 type senders struct {
 	mu       sync.Mutex
 	forgiven map[ledger.ProcessorID]time.Time     // when each has its whole allowance again
+	charged  map[ledger.ProcessorID][]claim       // the last ones, enough to spend an allowance
 	lanes    map[ledger.ProcessorID]chan struct{} // each is closed when its judgement ends
 }
+
+// claim says that the entry at a position gives back a payment.
+type claim struct{ position, payment uint64 }
 
 // owed returns how much of its allowance a sender has spent, as the time that it takes to come back.
 func (s *senders) owed(p ledger.ProcessorID) time.Duration {
@@ -38,14 +43,20 @@ func (s *senders) owed(p ledger.ProcessorID) time.Duration {
 	return max(time.Until(s.forgiven[p]), 0)
 }
 
-func (s *senders) charge(p ledger.ProcessorID) {
-	owed := min(s.owed(p)+falseEvery, falseAllowance*falseEvery)
+// charge counts a false return once, though many readers may have waited for its verdict.
+func (s *senders) charge(l *ledger.Logged) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.forgiven == nil {
-		s.forgiven = map[ledger.ProcessorID]time.Time{}
+		s.forgiven, s.charged = map[ledger.ProcessorID]time.Time{}, map[ledger.ProcessorID][]claim{}
 	}
-	s.forgiven[p] = time.Now().Add(owed)
+	p, this := l.Processor, claim{l.Position, l.Returns}
+	last := s.charged[p]
+	if slices.Contains(last, this) {
+		return
+	}
+	s.charged[p] = append(last[max(len(last)-falseAllowance, 0):], this)
+	s.forgiven[p] = time.Now().Add(min(max(time.Until(s.forgiven[p]), 0)+falseEvery, falseAllowance*falseEvery))
 }
 
 // inLane begins a job unless the sender has one under way, and returns the end of whichever runs.
@@ -82,7 +93,7 @@ func (c *Judge) ScreenReturn(ctx context.Context, l *ledger.Logged, next iter.Se
 		isReturn, err = c.IsReturn(ctx, l)
 	}
 	if isNew && !isReturn && err == nil {
-		c.senders.charge(l.Processor)
+		c.senders.charge(l)
 	}
 	return isReturn, err
 }

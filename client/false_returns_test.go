@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,28 @@ func TestEachSendersReturnsAreJudgedInItsOwnLane(t *testing.T) {
 		}
 		if time.Sleep(time.Second); <-asked > 2*questionsEach {
 			t.Errorf("two senders cost %d questions", <-asked)
+		}
+	})
+}
+
+// Each stream, webhook and statement of a gateway meets the same entry, and all wait for one reading.
+func TestAFalseReturnIsChargedOnceHoweverManyReadIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := clientWithOldBlocks(t, ErrForeignEntry)
+		var readers sync.WaitGroup
+		for range 2 * falseAllowance {
+			readers.Go(func() {
+				if is, err := c.ScreenReturn(t.Context(), falseReturn(1, 500), nil); is || err != nil {
+					t.Error(is, err)
+				}
+			})
+		}
+		readers.Wait()
+		if owed := c.senders.owed(1); owed == 0 || owed > falseEvery {
+			t.Errorf("one false return has cost %v of the allowance", owed)
+		}
+		if _, err := c.ScreenReturn(t.Context(), falseReturn(1, 900), nil); err != nil {
+			t.Error("after one false return:", err)
 		}
 	})
 }

@@ -635,3 +635,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [A closed account can be reopened](undoing-a-theft.md): what a stolen key does to accounts can be undone; what the controls cost; a stale roster, and two gaps in audits.
 - [What a writer waits for](what-a-writer-waits-for.md): leaders report certificates, so a resend needs no seal; fewer copies in an overload; 122 with the real writer.
 - [A test of reopening and of commas](testing-reopening-and-commas.md): two holes in the rule for commas, and a stolen token can no longer fill the list of revocations.
+- [Unchecked returns, as a tester met them](testing-unchecked-returns.md): one false return was charged for each reader, and the commands dropped the mark; keys and memos are as before.

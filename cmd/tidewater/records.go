@@ -85,6 +85,8 @@ func describeEvent(e *api.Event) string {
 	}
 	if e.Returns != 0 {
 		text += fmt.Sprintf(", returning %d", e.Returns)
+	} else if e.UncheckedReturns != 0 {
+		text += fmt.Sprintf(", said to return %d (unchecked)", e.UncheckedReturns)
 	}
 	if e.Reference != "" {
 		text += fmt.Sprintf(", %q", e.Reference) // quoted, since another processor may have written it

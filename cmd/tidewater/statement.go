@@ -100,7 +100,7 @@ func describeAccountLine(l *api.AccountLine) string {
 	return fmt.Sprintf("%-14s %s", l.Account, describeLine(&l.Line))
 }
 
-const statementHeading = "position,time,account,change,balance,kind,key,from,to,amount,outcome,hold,returns,reference"
+const statementHeading = "position,time,account,change,balance,kind,key,from,to,amount,outcome,hold,returns,reference,unchecked_returns"
 
 func statementRow(l *api.AccountLine) string {
 	row := fmt.Appendf(make([]byte, 0, 256), "%d,%s,%s,%d,%d,%s,%s,%s,%s,%d,%s,",
@@ -113,6 +113,9 @@ func statementRow(l *api.AccountLine) string {
 	}
 	if l.Reference != "" {
 		row = escape.AppendCell(row, l.Reference)
+	}
+	if row = append(row, ','); l.UncheckedReturns != 0 {
+		row = strconv.AppendUint(row, l.UncheckedReturns, 10)
 	}
 	return string(row)
 }
