@@ -60,6 +60,8 @@ The hosts were the worst that we have had. They took 4% of the median machine's 
 - **Beyond what a committee tolerates, we are worse than before credit:** 15 to 22 s against 3 s, although the older program had the quietest hosts. Half of the committees then had no quorum, and one carried a whole lane. That is not explained, and not mended.
 - **The thaw is not mended.** Voters stood still as much on machines with no thawed validator as on the others. So the fleet's whole use of its shared hosts counts, and neither niceness nor a slower replay helped.
   Yielding only kept the thawed from voting for 14 s in place of 8, so it is [not kept](replay-yields-to-seals.patch).
+  Letting the thawed replay in turns (a seventh at once, two sevenths after 2.5 s, the rest after 5 s) gives the quorum its margin back sooner. In the model it cut the thaw from 1.64 to 1.43 s and from 2.12 to 1.81 s,
+  and the first second, in which all drain their connections, stayed as it was. That is [a sketch](returning-in-turns.patch), which no real machine has run.
 - The longer pipeline and going round show no gain that this noise would not hide. They are kept for the model's figures, and the first for [overload](#what-each-costs).
 - Rounds of 100 ms took a tenth off a validator's CPU, and did not change the healthy p99. One spoilt run cannot choose a default.
 - A draw that falls just after a freeze still seats committees with no quorum, which then go through views that never begin.
@@ -69,6 +71,7 @@ The hosts were the worst that we have had. They took 4% of the median machine's 
 - Going round half of a lane made the table's rows for a dead third and a cut region 15% slower than they allow, since no member pauses there. Hence it needs three quarters of the lane to be better off.
 - With a longer pipeline, a bundle that was refused again and again ended up 46 rounds ahead. Writers book no further than before.
 - In the model of an overload, the shorter pipeline made slots refuse what credit allowed, and each byte was sent twice.
+- After a liar had moved the log's clock 1.45 s ahead, a test then had 19 blocks in 30 s, and needs 20. The clock came back by 1.5 ms a height, however slow it made them. It now comes back up to twelve times as fast, and the test has 22 or 23.
 - A committee that withholds exactly one or two commits gains about 400 ms, once for each bench.
 
 ## A committee's own commit was not built
