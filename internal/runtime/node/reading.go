@@ -38,12 +38,32 @@ type reading struct {
 
 // beginReading waits for the peer's quota, and then for its turn. The caller must end the reading.
 func (s *historyServer) beginReading(ctx context.Context, from wire.Peer, job *spare.Job) (*reading, error) {
-	r := &reading{Disk: s.store, ctx: ctx, server: s, quota: s.quotas.of(from), job: job}
+	r := s.newReading(ctx, from, job)
 	return r, r.resume()
 }
 
+// beginFollowing is beginReading for a follower's update.
+func (s *historyServer) beginFollowing(ctx context.Context, from wire.Peer, height uint64) (*reading, error) {
+	r := s.newReading(ctx, from, nil)
+	if err := r.awaitQuota(); err != nil {
+		return nil, err
+	}
+	if s.old.find(height) != nil {
+		return r, r.begin()
+	}
+	return r, s.turnstile.pass(ctx, height, r.begin)
+}
+
+func (s *historyServer) newReading(ctx context.Context, from wire.Peer, job *spare.Job) *reading {
+	return &reading{Disk: s.store, ctx: ctx, server: s, quota: s.quotas.of(from), job: job}
+}
+
+func (r *reading) awaitQuota() error {
+	return r.quota.history.await(r.ctx.Done(), r.server.quotas.historyRate(time.Now()), requestWork)
+}
+
 func (r *reading) resume() error {
-	if err := r.quota.history.await(r.ctx.Done(), r.server.quotas.historyRate(time.Now()), requestWork); err != nil {
+	if err := r.awaitQuota(); err != nil {
 		return err
 	}
 	return r.begin()
@@ -94,6 +114,24 @@ func (r *reading) Block(height uint64) (*proof.Block, error) {
 		return r.fromShares((*shares.Library).Block, height)
 	}
 	return block, err
+}
+
+// update ends with only the update's own bytes still to be sent. The quota pays for the whole block, whoever has read it.
+func (r *reading) update(height uint64, p ledger.ProcessorID, credits bool) (*proof.Update, error) {
+	prover := r.server.old.find(height)
+	if prover != nil {
+		r.charge(catchup.BlockSize(prover.Block))
+	} else {
+		block, err := r.Block(height)
+		if err != nil {
+			return nil, err
+		}
+		prover = proof.NewProver(block)
+		r.server.old.keep(prover)
+	}
+	update := catchup.UpdateFor(prover, p, credits)
+	r.stint = update.Size()
+	return update, nil
 }
 
 func (r *reading) Chunk(from uint64, index int) ([]byte, error) {
