@@ -1,5 +1,7 @@
 # Clients that start together share their old blocks
 
+Date: 2027-01-10. Commit: a35f367. Status: current.
+
 By a model that tested the changes which make a validator cheaper.
 
 **Problem.** Four validators shared three cores, with 10 million transfers in their log. After a restart, sixty new clients were still connecting after 150 s, and once after ten minutes.
@@ -21,3 +23,8 @@ that asks for the first blocks without end takes at most half of them. The price
 **What is left.** Cutting each processor's credits is now most of the work. Clients that start far apart in time, or that ask by `GetUpdates`, share nothing.
 
 `TestAFullSizeValidatorRestartsWithinItsMemory` then passed on three cores in 117 s, with at most 1,491 MiB, and huge pages on request.
+
+**Also tried.** Under 3,000 transfers a second, the chunks of two validators in four were cut off nine times in all, four of those in mid-scan, until neither had a sound checkpoint. Then all four were killed.
+The log went on after 3 s, and an audit agreed with all 222,000 answers. A checkpoint that is cut in mid-scan now counts as complete, and displaces a sound one, until the patrol or a start finds out.
+
+**Not tried.** Such damage with a pruned log, a kernel with huge pages always or never, followers of coded history, a mixed fleet, and forged signatures beyond the tests of the tables.
