@@ -50,13 +50,13 @@ func TestAWriterWhoseSourcesAreAllLateFollowsOneAndCatchesUp(t *testing.T) {
 
 func TestAWriterBehindAQueueThatNeverPushesBackKeepsUp(t *testing.T) {
 	for _, size := range []int{4, 7, 30} {
-		for _, percent := range []time.Duration{55, 75, 85} { // of the link, for one copy of each update
+		// One copy of each update takes so many percent of the link. The less it has to spare, the longer the first rescue's copies take to make up.
+		for percent, limit := range map[time.Duration]time.Duration{55: 4 * time.Second, 75: 5 * time.Second, 85: 10 * time.Second} {
 			w := newWorld(t, testnet.Shape{Committees: 1, Size: size})
 			u := w.start()
 			u.trickle(2 * time.Second)
 			u.queueUpdates(round * percent / 100)
-			// The first rescue costs copies that a link with a seventh to spare needs long to make up.
-			if atFirst, later := u.trickle(30*time.Second), u.trickle(time.Minute); atFirst > 10*time.Second || later > 2*time.Second {
+			if atFirst, later := u.trickle(30*time.Second), u.trickle(time.Minute); atFirst > limit || later > 2*time.Second {
 				t.Errorf("of %d validators, with one copy taking %d%% of the link, a transfer waited for %v, and later for %v", size, percent, atFirst, later)
 			}
 		}
