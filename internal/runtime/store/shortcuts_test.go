@@ -3,8 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -154,3 +157,21 @@ func BenchmarkPacking(b *testing.B) {
 
 // The format of a packed chunk fixes these.
 const groupBalances, widestPacked = 64, 57
+
+func TestACheckpointThatIsCutWhileItIsWrittenIsNotCompleted(t *testing.T) {
+	root, network := t.TempDir(), told().network
+	must(t, os.Mkdir(filepath.Join(root, "checkpoints"), 0o700))
+	c, err := openCheckpoints(folder{options(vfs.Default).FS, root, new(sync.Map)})
+	must(t, err)
+	defer c.close()
+	for index := range 3 {
+		must(t, c.put([]chain.Chunk{{From: 1, Index: index, Data: chain.EncodeBalances([]int64{1, 2})}}))
+		if index == 1 {
+			must(t, os.Truncate(filepath.Join(c.dir.path, fmt.Sprintf(chunksName, 1)), 0))
+		}
+	}
+	must(t, c.complete(&chain.Manifest{From: 1, Height: 9, Chunks: make([]chain.ChunkInfo, 3), Epoch: chain.New(network.Roster, network.Scheme).Epoch()}))
+	if c.isComplete(1) {
+		t.Error("it counts as complete")
+	}
+}
