@@ -638,3 +638,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Unchecked returns, as a tester met them](testing-unchecked-returns.md): one false return was charged for each reader, and the commands dropped the mark; keys and memos are as before.
 - [Clients that start together share their old blocks](clients-that-start-together.md): sixty connect in about 20 s, where they had taken minutes.
 - [Returning validators and resting writers, as a tester met them](testing-returns.md): a mixed fleet and its switch held; a short replay never gives way, and a cure that was not taken.
+- [Slow seals, as a tester met them](testing-slow-seals.md): a needed validator voted late, and a quiet processor waits over 1.5 s in some overloads.

@@ -67,6 +67,14 @@ func (w *world) headersWith(committee int, after uint64) (count int) {
 	return count
 }
 
+// censorAll ignores every bundle. A censor may ignore only the sender's, by the seed, and the payer is another processor.
+func censorAll(m *machine) {
+	m.ignore(func(message wire.Message) bool {
+		_, submits := message.(*wire.Submit)
+		return submits
+	})
+}
+
 // The seal's leader and most committees' leaders count as few votes of the other committees as they can, and censor.
 func TestLiarsCannotSteerWritersToThemselves(t *testing.T) {
 	t.Parallel()
@@ -91,7 +99,7 @@ func TestLiarsCannotSteerWritersToThemselves(t *testing.T) {
 			h.fail("the liars have steered nobody, so this shows nothing")
 		}
 		for _, m := range liars {
-			censor(m)
+			censorAll(m)
 		}
 		h.pay(7000) // a bundle for each lane
 		h.requireAnswers(h.bound(1), time.Minute)

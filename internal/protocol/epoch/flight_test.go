@@ -22,15 +22,20 @@ type timetable struct {
 	choose func(*proof.Header) proof.Pace
 }
 
-func newTimetable(protocol ledger.Protocol) *timetable {
+func newTimetable(protocol ledger.Protocol, edits ...func(*ledger.Params)) *timetable {
 	roster := testnet.New(testnet.Shape{Protocol: protocol, Edit: func(g *ledger.Genesis) {
 		g.Params.Round, g.Params.Window, g.Params.EpochRounds = 50*time.Millisecond, 48, 1<<16
+		for _, edit := range edits {
+			edit(&g.Params)
+		}
 	}}).Roster
 	t := &timetable{State: epoch.New(roster), roster: roster, params: roster.Genesis.Params, now: testnet.Start}
-	t.choose = func(h *proof.Header) proof.Pace { return epoch.Tuned(t.params, ledger.Protocol5).Pace(t.State, h) }
+	t.choose = func(h *proof.Header) proof.Pace { return t.tuning().Pace(t.State, h) }
 	t.seal(0, 0)
 	return t
 }
+
+func (t *timetable) tuning() epoch.Tuning { return epoch.Tuned(t.params, t.roster.Protocol) }
 
 // seal lets time pass, and then closes so many rounds, as far as they are open and due.
 func (t *timetable) seal(after time.Duration, rounds uint64) {
@@ -63,16 +68,24 @@ func TestTheFlightIsWhatTheFleetHasLatelySealed(t *testing.T) {
 			for range 100 {
 				table.seal(500*time.Millisecond, roundsPerSecond/2)
 			}
-			if flight := uint64(table.Flight); flight > roundsPerSecond+2 || flight < roundsPerSecond/2+1 {
-				t.Errorf("at %d rounds a second, the flight is %d", roundsPerSecond, flight)
+			span, most := 700*time.Millisecond, uint8(20) // as docs/protocol.md has them
+			if protocol >= ledger.Protocol6 {
+				span, most = 1800*time.Millisecond, 36
+			}
+			if flight, want := uint64(table.Flight), roundsPerSecond*uint64(span)/uint64(time.Second)+2; flight > want+1 || flight < want-1 {
+				t.Errorf("at %d rounds a second, the flight is %d, and not about %d", roundsPerSecond, flight, want)
 			}
 			if late := table.now.Sub(table.Due(table.params, table.Gate(table.Round))); late > 0 {
 				t.Errorf("at %d rounds a second, the last round to open is %v overdue already", roundsPerSecond, late)
 			}
 			began := table.now
-			for uint64(table.Flight) < epoch.AmpleFlight(table.params) {
-				if table.seal(150*time.Millisecond, 100); table.now.Sub(began) > 3*time.Second {
-					t.Fatalf("3 s after %d rounds a second, the flight is still %d", roundsPerSecond, table.Flight)
+			for table.Flight < most {
+				allowed := 3 * time.Second
+				if uint64(table.Flight) >= epoch.AmpleFlight(table.params) {
+					allowed = 2 * span
+				}
+				if table.seal(150*time.Millisecond, 100); table.now.Sub(began) > allowed {
+					t.Fatalf("%v after %d rounds a second, the flight is still %d", allowed, roundsPerSecond, table.Flight)
 				}
 			}
 		}
@@ -87,7 +100,7 @@ func TestNoHeaderClosesTheGateOrAdvancesTheTimetable(t *testing.T) {
 			before := table.State
 			table.seal(1<<random.IntN(42), uint64(random.IntN(1<<random.IntN(6))))
 			if table.Gate(table.Round) < before.Gate(before.Round) || table.Origin < before.Origin || table.Flight < 2 ||
-				uint64(table.Flight) > epoch.AmpleFlight(table.params) || table.Gate(table.Round) > table.Horizon(table.params) {
+				uint64(table.Flight) > table.tuning().Most || table.Gate(table.Round) > table.Horizon(table.params) {
 				t.Fatalf("round %d with a flight of %d follows round %d with %d", table.Round, table.Flight, before.Round, before.Flight)
 			}
 		}

@@ -1,6 +1,8 @@
 package epoch_test
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -29,9 +31,20 @@ func TestProtocol3IsPacedAsItAlwaysWas(t *testing.T) {
 	}
 }
 
+// underEachTuning runs a test under the last protocol of each tuning that headers state.
+func underEachTuning(t *testing.T, test func(*testing.T, ledger.Protocol)) {
+	for _, protocol := range []ledger.Protocol{ledger.Protocol5, ledger.LatestProtocol} {
+		t.Run(fmt.Sprint("protocol ", protocol), func(t *testing.T) { test(t, protocol) })
+	}
+}
+
 func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
-	table := newTimetable(ledger.LatestProtocol)
-	tunings := []epoch.Tuning{epoch.Tuned(table.params, ledger.Protocol5), epoch.Tuned(table.params, ledger.Protocol5)}
+	underEachTuning(t, voteForEachOther)
+}
+
+func voteForEachOther(t *testing.T, protocol ledger.Protocol) {
+	table := newTimetable(protocol)
+	tunings := []epoch.Tuning{table.tuning(), table.tuning()}
 	tunings[1].Most, tunings[1].Span = tunings[1].Most*5/6, tunings[1].Span*5/6
 	table.choose = func(h *proof.Header) proof.Pace {
 		h.Pace = tunings[h.Height/50%2].Pace(table.State, h)
@@ -45,10 +58,12 @@ func TestProgramsWithDifferentTuningsVoteForEachOther(t *testing.T) {
 	table.stumble(func() {})
 }
 
-func TestALiarCannotAddUpItsSlack(t *testing.T) {
+func TestALiarCannotAddUpItsSlack(t *testing.T) { underEachTuning(t, addUpSlack) }
+
+func addUpSlack(t *testing.T, protocol ledger.Protocol) {
 	for _, height := range []time.Duration{60 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
-		table := newTimetable(ledger.LatestProtocol)
-		voter, origin := epoch.Tuned(table.params, ledger.Protocol5), table.Origin
+		table := newTimetable(protocol)
+		voter, origin := table.tuning(), table.Origin
 		table.choose = func(h *proof.Header) proof.Pace {
 			worst := voter.Pace(table.State, h)
 			for _, worsen := range []func(){func() { h.Pace.Flight-- }, func() { h.Pace.Origin += int64(time.Millisecond) }} {
@@ -65,4 +80,36 @@ func TestALiarCannotAddUpItsSlack(t *testing.T) {
 			t.Errorf("with heights of %v, the flight is %d and the timetable has slipped by %d ns", height, table.Flight, table.Origin-origin)
 		}
 	}
+}
+
+// Honest leaders take turns with liars, who choose any pace that voters admit. Genesis may have any window.
+func TestNoAdmittedPaceKeepsAnHonestLeaderFromTheNextHeader(t *testing.T) {
+	underEachTuning(t, func(t *testing.T, protocol ledger.Protocol) {
+		for _, window := range []uint64{4, 5, 8, 12, 24, 48, ledger.MaxWindow} {
+			table, random := newTimetable(protocol, func(p *ledger.Params) { p.Window = window }), rand.New(rand.NewPCG(window, 7))
+			voter, lies := table.tuning(), 0
+			admit := func(h *proof.Header) error {
+				return errors.Join(table.CheckPace(table.params, h), voter.Admit(table.State, h))
+			}
+			table.choose = func(h *proof.Header) proof.Pace {
+				honest := voter.Pace(table.State, h)
+				if h.Pace = honest; admit(h) != nil {
+					t.Fatalf("with a window of %d, honest header %d is refused: %v", window, h.Height, admit(h))
+				}
+				h.Pace.Flight = uint8(random.Uint64N(window + 2))
+				h.Pace.Origin += random.Int64N(3) * int64(voter.Span) / 4 * (1 - 2*random.Int64N(2))
+				if h.Pace == honest || admit(h) != nil {
+					return honest
+				}
+				if off := time.Duration(h.Pace.Origin - honest.Origin).Abs(); off > voter.Span/4 || h.Pace.Flight < honest.Flight/4*3 {
+					t.Fatalf("with a window of %d, %+v is admitted in place of %+v", window, h.Pace, honest)
+				}
+				lies++
+				return h.Pace
+			}
+			if table.stumble(func() {}); lies == 0 {
+				t.Errorf("with a window of %d no lie was admitted, so this shows nothing", window)
+			}
+		}
+	})
 }
