@@ -72,7 +72,9 @@ The hosts were the worst that we have had. They took 4% of the median machine's 
 - With a longer pipeline, a bundle that was refused again and again ended up 46 rounds ahead. Writers book no further than before.
 - In the model of an overload, the shorter pipeline made slots refuse what credit allowed, and each byte was sent twice.
 - After a liar had moved the log's clock 1.45 s ahead, a test then had 19 blocks in 30 s, and needs 20. The clock came back by 1.5 ms a height, however slow it made them. It now comes back up to twelve times as fast, and the test has 22 or 23.
-- A committee that withholds exactly one or two commits gains about 400 ms, once for each bench.
+- A committee that withholds exactly one or two commits stalls the log for 1.8 s in place of 0.65 s, once for each bench. That takes more than f liars.
+- The growing budget costs quiet processors in an overload that follows a high load. In the model they wait 1.4 to 2.1 s, against 1.3 s without it and 1.2 to 1.8 s with half of the proven rate. The target is 1.5 s. We kept three quarters, which the real runs had, since faults come first.
+- Putting off declined batches stalled a fleet that needed the returner for 2 to 3 s. It now fetches when it is asked again, which did not change the model's thaw.
 
 ## A committee's own commit was not built
 
