@@ -639,3 +639,4 @@ One file for each: how it showed, its cause, the fix, the test and the cost.
 - [Clients that start together share their old blocks](clients-that-start-together.md): sixty connect in about 20 s, where they had taken minutes.
 - [Returning validators and resting writers, as a tester met them](testing-returns.md): a mixed fleet and its switch held; a short replay never gives way, and a cure that was not taken.
 - [Slow seals, as a tester met them](testing-slow-seals.md): a needed validator voted late, and a quiet processor waits over 1.5 s in some overloads.
+- [The last fixes, as a tester met them](testing-the-last-fixes.md): a checkpoint that was cut within a chunk; shared old blocks held.

@@ -175,3 +175,24 @@ func TestACheckpointThatIsCutWhileItIsWrittenIsNotCompleted(t *testing.T) {
 		t.Error("it counts as complete")
 	}
 }
+
+// Every header is still there, so only the chunk's checksum shows the cut.
+func TestACheckpointThatIsCutWithinAChunkIsNotCompleted(t *testing.T) {
+	for cutAfter := range 3 {
+		root, network := t.TempDir(), told().network
+		must(t, os.Mkdir(filepath.Join(root, "checkpoints"), 0o700))
+		c, err := openCheckpoints(folder{options(vfs.Default).FS, root, new(sync.Map)})
+		must(t, err)
+		defer c.close()
+		for index := range 3 {
+			must(t, c.put([]chain.Chunk{{From: 1, Index: index, Data: chain.EncodeBalances([]int64{1, 2})}}))
+			if index == cutAfter {
+				must(t, os.Truncate(filepath.Join(c.dir.path, fmt.Sprintf(chunksName, 1)), int64(index)*chunkStride+chunkHeaderBytes))
+			}
+		}
+		must(t, c.complete(&chain.Manifest{From: 1, Height: 9, Chunks: make([]chain.ChunkInfo, 3), Epoch: chain.New(network.Roster, network.Scheme).Epoch()}))
+		if _, err := readChunk(c.file, 1, cutAfter); err == nil || c.isComplete(1) {
+			t.Errorf("chunk %d gives %v, and that the checkpoint is complete is %v", cutAfter, err, c.isComplete(1))
+		}
+	}
+}
