@@ -25,7 +25,7 @@ func anyDigits(pattern string) *regexp.Regexp {
 
 var (
 	// wholePart is an amount up to its comma. Its groups are a currency's sign, or the letters that may be a currency's name.
-	wholePart = anyDigits(`^'?[+\p{Pd}−]?(?:(\pL{0,3}\p{Sc})\pZ*[\p{Pd}−]?|(\pL+)\.?(?:\pZ[\p{Pd}−])?)?\pZ*` +
+	wholePart = anyDigits(`^['=]?[+\p{Pd}−]?(?:(\pL{0,3}\p{Sc})\pZ*[+\p{Pd}−]?|(\pL+)\.?(?:\pZ[+\p{Pd}−])?)?\pZ*` +
 		`(?:\d+|\d{1,3}(?:[.'’\pZ]\d{3})+),`)
 	// unseen has the marks of direction and the like, which spreadsheets put around amounts in some languages.
 	unseen = regexp.MustCompile(`\p{Cf}`)

@@ -143,7 +143,10 @@ func TestADecimalCommaBeforeAnyWordsIsRefused(t *testing.T) {
 			}
 		}
 	}
-	for _, cells := range []string{"EUR 1,2345", "₿1,2345", "\u200f12,50", "\u200e€\u200e 12,50", "'12,50", "€ -12,50", "$-1,200", "EUR -12,50"} {
+	for _, cells := range []string{
+		"EUR 1,2345", "₿1,2345", "\u200f12,50", "\u200e€\u200e 12,50", "'12,50", "€ -12,50", "$-1,200", "EUR -12,50",
+		"€+12,50", "EUR +12,50", "=12,50",
+	} {
 		if got, err := amountsOf("key,from,to,reference,amount\n1,0:1,1:2," + cells + "\n"); err == nil {
 			t.Errorf("%q pays %v", cells, got)
 		}
