@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// A memo is logged as memoMark, its sender's public memo key, and the encrypted text. See docs/formats.md.
+// A memo is logged as memoMark, its sender's public memo key, and the encrypted text. See docs/reference/formats.md.
 
 const (
 	memoMark = "\xf7TM\x01" // no text in UTF-8 begins so

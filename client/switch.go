@@ -23,7 +23,7 @@ func (c *Client) switchNeeded(entries []ledger.Entry) error {
 	protocol := c.Roster().Protocol
 	for i := range entries {
 		if needsSwitch(&entries[i], protocol) {
-			return fmt.Errorf("%w, which is %d; its operators must switch it with tidewater amend propose --protocol %d, as docs/upgrading.md says",
+			return fmt.Errorf("%w, which is %d; its operators must switch it with tidewater amend propose --protocol %d, as docs/operate/upgrading.md says",
 				ErrSwitchNeeded, protocol, ledger.LatestProtocol)
 		}
 	}

@@ -90,23 +90,23 @@ func (t *tree) gone(code string) (found []string) {
 	return found
 }
 
-// problems lists what is wrong with the journal, each with its remedy.
-func (t *tree) problems() (found []string) {
-	index, _ := fs.ReadFile(t, "journal/README.md") // without it, every entry is reported
-	names, _ := fs.Glob(t, "journal/*.md")
+// problems lists what is wrong with a folder of the journal, each with its remedy.
+func (t *tree) problems(folder string) (found []string) {
+	index, _ := fs.ReadFile(t, folder+"/README.md") // without it, every entry is reported
+	names, _ := fs.Glob(t, folder+"/*.md")
 	for _, name := range names {
 		text, _ := fs.ReadFile(t, name) // likewise
 		status := statusLine.FindSubmatch(text)
-		if name != "journal/README.md" {
+		if path.Base(name) != "README.md" {
 			if status == nil {
 				found = append(found, name+`:3: after the title and an empty line, write the line "Date: YYYY-MM-DD. Commit: abc1234. Status: current." `+
 					`The other statuses are "history." and "superseded by [x](x.md)."`)
 			}
 			if !strings.Contains(string(index), "]("+path.Base(name)+")") {
-				found = append(found, fmt.Sprintf(`journal/README.md: add the line "- [Its title](%s): what was decided."`, path.Base(name)))
+				found = append(found, fmt.Sprintf(`%s/README.md: add the line "- [Its title](%s): what was decided."`, folder, path.Base(name)))
 			}
 		}
-		for _, problem := range t.staleLines(string(text), status != nil && string(status[1]) == "current") {
+		for _, problem := range t.staleLines(folder, string(text), status != nil && string(status[1]) == "current") {
 			found = append(found, name+problem)
 		}
 	}
@@ -114,7 +114,7 @@ func (t *tree) problems() (found []string) {
 }
 
 // staleLines checks the links of any entry, and the code of a current one.
-func (t *tree) staleLines(text string, current bool) (found []string) {
+func (t *tree) staleLines(folder, text string, current bool) (found []string) {
 	fenced := false
 	for i, line := range strings.Split(text, "\n") {
 		var code []string
@@ -127,7 +127,7 @@ func (t *tree) staleLines(text string, current bool) (found []string) {
 			code = append(code, span[1])
 		}
 		for _, target := range link.FindAllStringSubmatch(codeSpan.ReplaceAllString(line, ""), -1) {
-			if !t.has(path.Join("journal", target[1])) {
+			if !t.has(path.Join(folder, target[1])) {
 				found = append(found, fmt.Sprintf(":%d: the link to %s leads nowhere. Point it at the file's new place, or make it plain text", i+1, target[1]))
 			}
 		}
@@ -147,7 +147,7 @@ func TestEntriesAreDatedIndexedAndNameWhatExists(t *testing.T) {
 	if err != nil || !tree.has("journal/README.md") {
 		t.Fatal("the tree cannot be read: ", err)
 	}
-	for _, problem := range tree.problems() {
+	for _, problem := range append(tree.problems("journal"), tree.problems("journal/bugs")...) {
 		t.Error(problem)
 	}
 }
@@ -173,7 +173,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			"journal/a.md": {Data: []byte(c.entry)}, "journal/README.md": {Data: []byte(c.index)},
 			"internal/seal/vote.go": {}, "internal/seal/vote_test.go": {Data: []byte("func TestHere(t *testing.T) {}")},
 		})
-		if found := tree.problems(); len(found) != min(1, len(c.want)) || !strings.Contains(strings.Join(found, ""), c.want) {
+		if found := tree.problems("journal"); len(found) != min(1, len(c.want)) || !strings.Contains(strings.Join(found, ""), c.want) {
 			t.Errorf("%q gave %q, and not %q", c.entry, found, c.want)
 		}
 	}

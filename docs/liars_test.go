@@ -11,7 +11,7 @@ import (
 )
 
 func TestLiarsHasEveryMessageAndField(t *testing.T) {
-	text, err := os.ReadFile("liars.md")
+	text, err := os.ReadFile("internals/liars.md")
 	if err != nil {
 		t.Fatal(err)
 	}

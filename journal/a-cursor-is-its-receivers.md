@@ -3,7 +3,7 @@
 Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
 **Problem.** The guide promised that a new URL keeps its cursor, and also that no event is skipped. A receiver that has moved and another receiver on a clone of the machine look the same, so both cannot hold.
-[Two](bug-241-webhook-skipped-events.md) [fixes](bug-651-webhook-lost-its-cursor-in-a-new-container.md) told them apart by the folder's inode, the machine's name and the kernel's boot ID. An exact clone still skipped events.
+[Two](bugs/bug-241-webhook-skipped-events.md) [fixes](bugs/bug-651-webhook-lost-its-cursor-in-a-new-container.md) told them apart by the folder's inode, the machine's name and the kernel's boot ID. An exact clone still skipped events.
 
 **Choice.** The first promise goes, since repeats are allowed and gaps are not. A cursor holds if its URL and one of its secrets are still in use, wherever it is. Nothing about the machine is read.
 The file keeps its form, so a cursor that 537f0ad began goes on, and repeats nothing.

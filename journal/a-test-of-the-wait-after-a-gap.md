@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 00ed76c. Status: current.
 
-A model that had not written the code tested [the wait for processors](../docs/protocol.md#after-a-gap) on real processes. The networks were founded by the guide, with four validators unless the table says otherwise.
+A model that had not written the code tested [the wait for processors](../docs/internals/protocol.md#after-a-gap) on real processes. The networks were founded by the guide, with four validators unless the table says otherwise.
 Except in the rows marked †, clients paid through every gateway meanwhile. Each key was sent again at the end, and had to give its first position.
 
 | Tried | Count | Result |

@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
-**Problem.** [Five rounds of patches](bug-230-pay-misread-faulty-tables.md) guessed which two cells were one number, by four regular expressions and a list of currencies.
+**Problem.** [Five rounds of patches](bugs/bug-230-pay-misread-faulty-tables.md) guessed which two cells were one number, by four regular expressions and a list of currencies.
 `12,50 net pay` and `250000,101` still paid their first part. A model that studied the open bugs found that the advised cure was unsafe too: under `key,from,to,reference,amount`, the row `1,0:1,1:2,12,50` paid 50.
 
 **Cause.** A comma too many shows in a row's width, unless its writer has also left out an optional cell. The checks looked for that only to the right of the amount.
@@ -39,7 +39,7 @@ To refuse all such would refuse every file of UUIDs or invoice numbers, so ident
 So `950,13th month salary`, `950,10% bonus`, `950,09.01.2027` and `950,1001A` now need quotes. Those and five more moved from `TestOrdinaryRowsAreNotAmbiguous` to the test of cures; no row went the other way.
 Three samples were rewritten in 179 ways, and no amount was misread. What stays: `1,2345` twice in a file that leaves out no cell is two invoice numbers, `1,2027-03` is 1 for March, and under `reference,amount` the row `invoice 17,50` is 50.
 
-**A padded account in a pain.001** ([654](bug-654-a-padded-account-debited-the-bank.md)) now refuses the whole file, like any other fault. It had been left to the gateway, which could then bar the trimmed copy of what e0575b3 had paid.
+**A padded account in a pain.001** ([654](bugs/bug-654-a-padded-account-debited-the-bank.md)) now refuses the whole file, like any other fault. It had been left to the gateway, which could then bar the trimmed copy of what e0575b3 had paid.
 The error now warns of that case. `TestAPaddedAccountBesideABICRefusesTheWholeFile` shows the refusal, and `TestAnAccountOfTheLedgerWithSpaceAroundItIsIdentifiedAndNotPaid` now requires it with a BIC too.
 
 **Changed tests.** The sound rows of `TestANumberWithACommaIsRefusedThoughEveryRowIsFull` and `TestTheEndOfANumberInAnEarlierCellIsNoAmount` moved to `TestOrdinaryRowsAreNotAmbiguous`, or to `TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons` if they are now refused.

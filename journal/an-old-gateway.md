@@ -26,7 +26,7 @@ Every table has a filter, which is read in pieces when first needed. A random ke
 
 ## Measured
 
-[The guide](../docs/benchmarks.md#an-old-gateway) has the two stores by themselves. Before, at 30 million, a new UETR took 899 µs, a page 4.8 ms, opening the history 750 ms, and opening the keys 100 to 290 ms.
+[The guide](../docs/internals/benchmarks.md#an-old-gateway) has the two stores by themselves. Before, at 30 million, a new UETR took 899 µs, a page 4.8 ms, opening the history 750 ms, and opening the keys 100 to 290 ms.
 
 These are whole gateways, of two processors among four, in CPU time: medians of five, or three for the restart. The machine was busy, and tests shared the cores at the larger size.
 

@@ -48,5 +48,5 @@ An auditor may stop the world and trusts its own disk, so it writes a plain snap
 
 - The connection pool tells of an outage once. The first fetcher waited out its whole timeout at each later visit to a dead
   validator, and doubled it; a test with dead validators was still running after 80 s. It now remembers who is down.
-- A second reader, written from `docs/formats.md`, found that a receipt for an issue left out account `0:0`, as a zero value.
+- A second reader, written from `docs/reference/formats.md`, found that a receipt for an issue left out account `0:0`, as a zero value.
 - Changing every leaf of a receipt found that an empty Merkle path had two spellings, `null` and `[]`. It is now left out.

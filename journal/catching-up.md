@@ -38,7 +38,7 @@ only once the validator is current, and the peak is 1,371 MiB, of which 1,144 ar
 
 [A later entry](catching-up-under-load.md) has the pace beside a busy log, and runs on real machines.
 
-Old blocks are checked on the protocol's goroutine, so they are held to 128 a second or 32 MiB a second ([once 16](bug-t5-rate-of-backfill.md)), and profiles to
+Old blocks are checked on the protocol's goroutine, so they are held to 128 a second or 32 MiB a second ([once 16](bugs/bug-t5-rate-of-backfill.md)), and profiles to
 512 MiB a second. Both stop while the validator lags. At first they shared one budget, at 64 blocks a second, and 2.4 GB took
 24 s, five times a plain copy: the profiles were waiting for 1,199 small blocks. The limit on blocks still decides when a
 small state is complete, as the rows of 3.2 GB below show. These limits are guesses that the runs below did not contradict.
@@ -79,5 +79,5 @@ to 1.2 s. Every answer matched the audit. At full size it took more work: see [t
 | Hashing all of it with a nonce | 6.4 MB/s for each of up to 958 validators | Too much |
 | Saying so, and producing two blocks chosen at random | Two blocks for each validator and checkpoint | Chosen |
 
-Two samples catch gross loss, not a careful liar; against that, [more must answer than may be faulty](bug-d2-two-archives-were-all-the-history.md). A validator that itself prunes
+Two samples catch gross loss, not a careful liar; against that, [more must answer than may be faulty](bugs/bug-d2-two-archives-were-all-the-history.md). A validator that itself prunes
 claims nothing, so two cannot each rely on the other.

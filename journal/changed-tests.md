@@ -160,13 +160,13 @@ All three are [less strict](#verdicts-on-payments-receipts-audits-and-history).
 | What | Change | Why |
 |---|---|---|
 | The judge's count of claims | The first of a processor's messages that look alike may have one more, until a key changes. Other entries may not | Gateways now log that mark |
-| `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bug-w4p-pending-after-a-lost-key.md) |
+| `iso-scheme` | Its claims are now made with `--former-key-file`. Before that, it sends the same copies without: each must get its first status, or stay pending at the processor that lacks its key, and none may be paid | Without the key [no final status can be true](bugs/bug-w4p-pending-after-a-lost-key.md) |
 | `stranded` | The validator is given an anchor, as the guide says, and must then vote within the same 60 s | Without one it cannot tell its peers from a thief's |
 
 ## The judge and receipts that are issued again
 
 The black-box judge read an endorsement's bits by the fleet after all of a receipt's amendments. One that is issued again lists later amendments too, so after a removal
-the judge took the wrong bits, and reported B1 in `roster` and `refetch`. It now stops at the roster that the header names, as [the formats](../docs/formats.md#votes) say.
+the judge took the wrong bits, and reported B1 in `roster` and `refetch`. It now stops at the roster that the header names, as [the formats](../docs/reference/formats.md#votes) say.
 It also requires a quorum of each seal, the later one included. The failed record of `roster` has 80 such receipts: all pass, and each of 233 copies with too few signers is caught.
 
 ## The seal without reports
@@ -323,7 +323,7 @@ Another model, which wrote none of these changes, read them. These are **less st
 | `TestTheWorkAheadPassesOverAStalledCommittee` | The batch that will be fenced no longer arrives. A case "fenced, and back" is new | **Its workload changed with the rule.** A stalled committee's batch that comes and is fenced again now has later batches executed twice, and nothing bounds that. It is stricter for a committee that comes back |
 | `TestAReplayGainsOnTheLogAndFasterBesideBriskHeights` | Its two slow rows expect the usual pace | **A promise was withdrawn:** a replay no longer yields to slow heights. It is stricter about gaining on the log |
 | `TestStalledAnswersGiveWay` | Its budget is four times 5 MiB, not 512 KiB | **Its limit changed, and hid a fault:** a tenth as many liars could evict an honest answer by lengths alone. That is mended, and the old limit is back |
-| `testRouting` | A routed row's `to` is empty, and the payee's reason is marked `Prtry_` | Still an exact match, of what docs/files.md now says. That line no longer shows which account the directory chose |
+| `testRouting` | A routed row's `to` is empty, and the payee's reason is marked `Prtry_` | Still an exact match, of what docs/integrate/files.md now says. That line no longer shows which account the directory chose |
 
 These are as strict, or stricter:
 
@@ -487,7 +487,7 @@ as in `TestAWipedValidatorFetchesWhatItsArchivesLack`.
 
 ## Blocks below lost ones
 
-`TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` replaces the test of which roster judges a seal, since [no seal is believed there any more](bug-107-blocks-below-a-lost-one.md). In both, all three peers forge while the validator is cut off.
+`TestBlocksCountOnlyFromPeersWhoseKeysAreStillInForce` replaces the test of which roster judges a seal, since [no seal is believed there any more](bugs/bug-107-blocks-below-a-lost-one.md). In both, all three peers forge while the validator is cut off.
 The former test had all three go on forging under their new keys, which is more liars than that roster allows. Now one does, and the others give nothing. It also requires that the true blocks come afterwards.
 
 ## A fourth reading
@@ -510,7 +510,7 @@ It now allows one more for each 250 ms that it has taken, so an ordinary run mus
 
 ## Tests of real processes that assumed an order
 
-[Bug 610](bug-610-tests-that-assumed-no-laggard.md) lists these changes. No limit on the product has changed. `TestLiarsCostTimeButNoAnswer` may try 16 networks, where it had 8, so it would notice less if liars were deposed sooner.
+[Bug 610](bugs/bug-610-tests-that-assumed-no-laggard.md) lists these changes. No limit on the product has changed. `TestLiarsCostTimeButNoAnswer` may try 16 networks, where it had 8, so it would notice less if liars were deposed sooner.
 
 A model that did not write the change to `TestBadDisksUnderLoad` (d79a3ef) found it **as strict** about the promises. The first wipe must still distrust its journal and serve the whole log, and a restoration is still required.
 It tests less in one way: after a replay, the restoration no longer comes while the other validator is on an old disk. That was 1 run of 8.
@@ -531,9 +531,9 @@ Another model, which wrote none of these changes, read them.
 *That stage has gone, and their limit is now [in simulated time](whole-programs-in-simulated-time.md).*
 
 `TestLeadersAreReplaced` and `TestDeadCommitteeIsFencedAndOthersStandIn` are unchanged, and still run together on eight cores. CI now runs them while no other stage does.
-Their one failure in CI was the product's ([600](bug-600-a-past-outage-kept-deadlines-long.md)). But afterwards two separate networks once stood still for 1.6 s at the same moment, on a busy machine.
+Their one failure in CI was the product's ([600](bugs/bug-600-a-past-outage-kept-deadlines-long.md)). But afterwards two separate networks once stood still for 1.6 s at the same moment, on a busy machine.
 The shared disk is the likely cause, and that was not proved. It costs CI about 20 s.
 
 A second reader found the tests, their limits and their cores the same, and ran the stage by itself. It is **less strict** in effect: CI no longer times receipts beside a busy disk.
-The same reader found `TestWatchingTheFullFleetIsCheap` as strict after [632](bug-632-a-count-ended-on-a-tick.md): its periods are 1 ns earlier, with the same limits.
-So are the mesh's tests after [633](bug-633-a-stopped-validators-port-was-taken.md), which changes only one validator's address.
+The same reader found `TestWatchingTheFullFleetIsCheap` as strict after [632](bugs/bug-632-a-count-ended-on-a-tick.md): its periods are 1 ns earlier, with the same limits.
+So are the mesh's tests after [633](bugs/bug-633-a-stopped-validators-port-was-taken.md), which changes only one validator's address.

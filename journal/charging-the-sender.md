@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Commit: 2a6d844. Status: current.
 
-**Problem.** Bugs [115](bug-115-one-payer-delays-another.md), [290](bug-290-many-memo-keys.md), [291](bug-291-false-returns-hold-up-events.md) and [297](bug-297-gateway-memory.md) are of one kind.
+**Problem.** Bugs [115](bugs/bug-115-one-payer-delays-another.md), [290](bugs/bug-290-many-memo-keys.md), [291](bugs/bug-291-false-returns-hold-up-events.md) and [297](bugs/bug-297-gateway-memory.md) are of one kind.
 Another processor decides what its entries cost my gateway, and everyone's entries wait behind that work. Each earlier fix made one such cost smaller, and none bounded it.
 Reading the code showed more of them. A cursor's turns counted messages, so a payer whose messages each took a round trip still held up the whole page. One true return of an old payment held it until the log had been read again.
 A page began with the oldest message, so a payer with many that cannot be expressed made every call an error.
@@ -20,7 +20,7 @@ Memo keys are now indexed by processor, so one's rotations cost nothing for anot
 
 | Not chosen | Why |
 |---|---|
-| One budget for all senders | A flood would hide another's true return, which is [bug 111](bug-111-true-return-shown-as-a-payment.md) |
+| One budget for all senders | A flood would hide another's true return, which is [bug 111](bugs/bug-111-true-return-shown-as-a-payment.md) |
 | Charge a stream by time, as a page is | A sound sender's true returns would become unchecked on a slow day. Only a proved lie is charged |
 | Call a spent sender's returns false | One of them may be true |
 | Unchecked messages | ISO 20022 cannot say that, so each would be a 422 |

@@ -3,7 +3,7 @@
 Date: 2027-01-08. Commit: ef75713. Status: current.
 
 **The problem.** `.ci/run` took 52 minutes on 32 cores. It had five phases in turn. In some, one test waited for minutes beside idle cores. In others, tests with real deadlines
-shared cores with whatever else ran, and [failed by luck](bug-t7-tests-that-needed-a-quick-machine.md).
+shared cores with whatever else ran, and [failed by luck](bugs/bug-t7-tests-that-needed-a-quick-machine.md).
 
 **Measurements.** Each stage ran on ten cores of a machine whose other cores were busy. The sweeps' times are worked out from their CPU time.
 

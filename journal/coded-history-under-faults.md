@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Commit: 1c58850c. Status: current.
 
-A model that had not written [tomes](tomes.md) or [menders](menders.md) tested them against docs/history.md and docs/backups.md. It lost no share, and no answer was wrong.
+A model that had not written [tomes](tomes.md) or [menders](menders.md) tested them against docs/operate/history.md and docs/backups.md. It lost no share, and no answer was wrong.
 
 **What it found.** In the first four cases a validator was `complete`, and claimed shares that it lacked, until the scrub came by. With a year of history that takes two weeks.
 

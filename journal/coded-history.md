@@ -5,7 +5,7 @@ Date: 2027-01-08. Commit: bd725b13. Status: current.
 ## The problem
 
 By calculation, an 8 TB validator is full after 58 days at 50,000 transfers a second. Pruning still needs 320 whole copies, and a wiped archive fetches the whole log.
-[docs/history.md](../docs/history.md) describes what was built.
+[docs/operate/history.md](../docs/operate/history.md) describes what was built.
 
 Later entries have [a panel code each volume](coding-once.md), [menders](menders.md) decode for others, and old shares [bound into tomes](tomes.md).
 
@@ -23,7 +23,7 @@ Later entries have [a panel code each volume](coding-once.md), [menders](menders
 
 ## What was wrong at first
 
-- **Being coded must not excuse a wiped validator from fetching a block.** That is [D2](bug-d2-two-archives-were-all-the-history.md) again: each lost disk would cost a copy before the shares are safe.
+- **Being coded must not excuse a wiped validator from fetching a block.** That is [D2](bugs/bug-d2-two-archives-were-all-the-history.md) again: each lost disk would cost a copy before the shares are safe.
   But asking it to see 880 claims itself would have 240 wiped validators all fetch the whole log. So claims pass on the height that was once shown safe. That excuses fetching, and never deletes. `FLAW=CodedIsSafe` has it.
 - **Claims of the newest volume never agree** at a volume every 3 s, so no head would have 320 witnesses. A claim names the last volume that ended well before its beat.
 - **A newcomer to an upgraded network never became complete.** Fetching goes down from the block above a hole, and the first coded block had been dropped. The simulator found it in 2 seeds of 220, 119 and 147.
@@ -44,7 +44,7 @@ Four one-thread validators shared two cores at 200,000 transfers a second, with 
 | Off | 84, 79, 87 | 177, 432, 154 | 30, 26, 32 | 118, 116, 112 |
 | On | 73, 82, 87 | 121, 136, 154 | 25, 31, 32 | 371, 396, 386 |
 
-An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/history.md#costs).
+An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/operate/history.md#costs).
 
 ## The default
 

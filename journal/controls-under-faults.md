@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: ef96fe7. Status: current.
 
-No fault test had met the entries of protocol 6's controls. A model that tested them, and had not written them, judged them by the rules in `docs/formats.md`.
+No fault test had met the entries of protocol 6's controls. A model that tested them, and had not written them, judged them by the rules in `docs/reference/formats.md`.
 
 ## What was tried
 

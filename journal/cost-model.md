@@ -124,7 +124,7 @@ a wipe still gave 1.5 s against 3.7 to 11.7, and no trial had a long freeze, a c
 | What a frozen process finds | 1 MiB from each sender, and its last 5 s | The first is guessed; the second is the mesh's rule. Senders are read in turn, with a step after each 10 ms of reading |
 | A chunk copied and hashed; written | 350; 200 µs | **Fitted** to the 40 ms a second that a scan added to real validators. It is charged only with `--scan`, on any machines |
 
-No price was changed after the trials below had run. [The manual](../docs/simulator.md) has their flags. They ran c7b185c, and a prototype on top of it with standing views and racing
+No price was changed after the trials below had run. [The manual](../docs/internals/simulator.md) has their flags. They ran c7b185c, and a prototype on top of it with standing views and racing
 sources, at 32 × 30 and 200,000/s. For speed, that build shared execution among validators, skipped the fleet's first start, and had a warm-up of 1 s unless the trial sets one.
 Neither it nor the prototype is in this repository. Each figure is one real run, or one seed, in ms.
 

@@ -62,7 +62,7 @@ That one in 200 million was too many. A test of 20 million random keys met it wi
 would have lost the time zones. So a writer narrows the day to two minutes once it has seen a key that can only be random: a processor with such keys cannot be using horizons for them.
 
 So a key can still be logged twice if it is dated over a day ahead, goes to a gateway without a horizon, and is sent again to one with a
-horizon when its date has come. [That is now closed](bug-w1-a-key-posted-twice.md), and a gateway without a horizon refuses no key.
+horizon when its date has come. [That is now closed](bugs/bug-w1-a-key-posted-twice.md), and a gateway without a horizon refuses no key.
 
 A chain with one forgotten key used to get `conflict` for the others, while a gateway with a longer horizon went on to log it.
 They now get `forgotten`.

@@ -141,5 +141,5 @@ The tests still run on Pebble's file systems, through `internal/lab/testdisk`. T
 
 ## Left undone
 
-The old log is read back once after each start, and otherwise only when someone asks for it. [D1b](bug-d1b-complete-before-reading.md) has the pace, and what waits for it.
+The old log is read back once after each start, and otherwise only when someone asks for it. [D1b](bugs/bug-d1b-complete-before-reading.md) has the pace, and what waits for it.
 A checkpoint that rots while the validator runs is not repaired, only replaced by the next.

@@ -4,7 +4,7 @@ Date: 2027-01-08. Commit: 648fb4a. Status: current.
 
 **Problem.** Only the details of ISO 20022 were encrypted. A memo in JSON or from Go was logged as it came, though the guarantees said that validators read no memo.
 
-**Choice.** The client encrypts, so every path does. [The format](../docs/formats.md#memos) adds 64 bytes:
+**Choice.** The client encrypts, so every path does. [The format](../docs/reference/formats.md#memos) adds 64 bytes:
 
 | Bytes | For | Without them |
 |---|---|---|

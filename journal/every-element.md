@@ -23,7 +23,7 @@ they were, and whatever they do not hold whole comes after them. It names elemen
 **Across the upgrade.** Keys and digests are as before. But a transaction that was paid may now have a fault, and `RJCT` would be false. So a faulty transaction whose key is sound is looked up before it is rejected.
 That makes a rejection wait for one seal. A fault of a header still refuses the message, and gives no status.
 
-**Written messages.** `NOOR` is not among the reasons of a status, and `AG09` replaces it. A camt.053 has only booked entries, which undoes most of [W11a](bug-w11a-open-holds-in-a-camt.md) and its search for older holds.
+**Written messages.** `NOOR` is not among the reasons of a status, and `AG09` replaces it. A camt.053 has only booked entries, which undoes most of [W11a](bugs/bug-w11a-open-holds-in-a-camt.md) and its search for older holds.
 
 **What went wrong.** The first table refused `NbOfTxs` in a pacs.002, as the standard does. The project's own clients send it, so it is now checked against the report. A faulty return was at first submitted without its details; a test on real processes caught that.
 

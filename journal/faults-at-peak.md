@@ -11,7 +11,7 @@ A change of the seal's leader needed reports from two thirds of the fleet, just 
 
 ## The choice
 
-Ask one; if it is late, ask more; keep whoever answers first. [The protocol](../docs/protocol.md#the-seal) has the rules, and [results 47](past-runs.md#results-45-to-47) the figures.
+Ask one; if it is late, ask more; keep whoever answers first. [The protocol](../docs/internals/protocol.md#the-seal) has the rules, and [results 47](past-runs.md#results-45-to-47) the figures.
 
 - The seal's views outlast heights, and voters lock as in Tendermint, so a new leader needs no reports. The models cover endorsements, and votes that c7b185c left on disk.
 - Successors sign calls, a few milliseconds apart, so dead ones cost almost nothing. Nobody probes the fleet.

@@ -30,7 +30,7 @@ later than its date less 10 s, and an index that is complete after some block ca
 the log's time, so a wrong clock can have keys refused but not repeated. Without the first half, a key from a fast clock would be
 logged, forgotten, and look new when its date came round. Each of six planted flaws in these rules fails the writer's tests.
 
-A writer without a horizon takes any 128 bits, and so cannot keep the rule. [The log notes](bug-w1-a-key-posted-twice.md) the dates of the keys that break it.
+A writer without a horizon takes any 128 bits, and so cannot keep the rule. [The log notes](bugs/bug-w1-a-key-posted-twice.md) the dates of the keys that break it.
 
 ## Starting in the middle of the log
 

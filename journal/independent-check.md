@@ -78,7 +78,7 @@ them by validators that had restarted and did not yet vote, and `fence_unfair` o
 ## After headers of version 2
 
 A third reader listed the promises again from the documents, and read the check's parser of headers against
-[the formats](../docs/formats.md#blocks). Its offsets were right, but it ignored the version and trusted the length of `hailed`.
+[the formats](../docs/reference/formats.md#blocks). Its offsets were right, but it ignored the version and trusted the length of `hailed`.
 Four rules and three faults were added. Each rule catches doctored records, and three have failed on real processes:
 
 | Rule | Has failed |

@@ -4,7 +4,7 @@ Date: 2027-01-05. Commit: 955df22. Status: current.
 
 Payments were tried from outside with 207 public ISO 20022 messages. None was taken as it was, and there was no payee's side. Worse, 500 JPY arrived
 as 5.00 EUR, a return paid the wrong party, one payment was returned three times, one got `ACSC` and was not paid, and one was paid twice.
-[The guide](../docs/iso20022.md) says how it works now. These are the choices.
+[The guide](../docs/integrate/iso20022.md) says how it works now. These are the choices.
 
 ## Where the key for names comes from
 

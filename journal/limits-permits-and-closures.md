@@ -5,7 +5,7 @@ Date: 2027-01-09. Commit: 1f5e9bd. Status: current.
 **Problem.** A model that tried the ledger as a new scheme would found no wrong balance, and still would not trust it with money. One call moved a whole
 settlement account, and one token issued 9×10¹⁸. An earlier hold paid out of an embargoed account of a suspended processor, and nobody could stop it. A suspended
 member could not hand its money to the authority, a frozen account could not return a fraud, and no account could be closed.
-All of the rules below belong to protocol 6. [The guide](../docs/scheme.md#limiting-a-theft) and [the formats](../docs/formats.md#controls) state them.
+All of the rules below belong to protocol 6. [The guide](../docs/operate/scheme.md#limiting-a-theft) and [the formats](../docs/reference/formats.md#controls) state them.
 
 ## Limits
 

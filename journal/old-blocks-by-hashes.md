@@ -6,10 +6,10 @@ Date: 2027-01-09. Commit: 59979847. Status: current.
 
 | Bug | What went wrong |
 |---|---|
-| [107](bug-107-blocks-below-a-lost-one.md) | Blocks below a lost one came only on the word of f+1 peers, and only while the log moved |
-| [102](bug-102-gateways-missed-a-second-log.md) | A gateway could not compare a header that all had pruned |
-| [108](bug-108-another-validators-votes.md) | A second log's blocks passed below a hole |
-| [105](bug-105-amendments-that-the-log-took.md) | An amendment could remove the last holders, and nothing could read their disks back |
+| [107](bugs/bug-107-blocks-below-a-lost-one.md) | Blocks below a lost one came only on the word of f+1 peers, and only while the log moved |
+| [102](bugs/bug-102-gateways-missed-a-second-log.md) | A gateway could not compare a header that all had pruned |
+| [108](bugs/bug-108-another-validators-votes.md) | A second log's blocks passed below a hole |
+| [105](bugs/bug-105-amendments-that-the-log-took.md) | An amendment could remove the last holders, and nothing could read their disks back |
 
 **The choice.** Every validator keeps the whole tree in one flat file (`internal/runtime/store/tree.go`), and trusts none of it: a node counts only if hashes lead to it from the head.
 So the file needs no checksum and no migration. A missing file, rot, a crash and a restored checkpoint are one case, which a descent from the head mends from the own blocks or from peers.

@@ -3,7 +3,7 @@
 Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
 **Problem.** e0575b3 and c7b185c hashed identifiers with the space around them. A copy without that space has another key, and was paid again
-([bug 653](bug-653-space-around-an-identifier-paid-twice.md)). The log has only the hash.
+([bug 653](bugs/bug-653-space-around-an-identifier-paid-twice.md)). The log has only the hash.
 
 | Option | Verdict |
 |---|---|

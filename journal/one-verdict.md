@@ -3,7 +3,7 @@
 Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
 **The problem.** The guide promised that `RJCT` is final, and also that a rejected identifier stays free for a correction. A delayed copy has the same bytes as a corrected message, so both cannot hold.
-Bugs [416](bug-416-rejected-and-paid-by-a-waiting-copy.md) and [414](bug-414-older-gateway-pays-a-rejected-payment.md) paid what had been rejected. The mends before them (225, 412, 417, 500, 503, 504 and 650) had built a protocol among gateways,
+Bugs [416](bugs/bug-416-rejected-and-paid-by-a-waiting-copy.md) and [414](bugs/bug-414-older-gateway-pays-a-rejected-payment.md) paid what had been rejected. The mends before them (225, 412, 417, 500, 503, 504 and 650) had built a protocol among gateways,
 of claims that closed and opened a fence, which no simulator ran.
 
 | Option | Result |
@@ -18,7 +18,7 @@ The log takes a key once, so this needs no new protocol, and binds a gateway of 
 - The advice to use a new identifier is given only where the logged entry shows that nothing is paid. It names the row's own identifier, since a new `MsgId` would pay a file's other rows again. A faulty copy of a paid transaction that differs from it gets `AM05`, and no longer its own fault.
 - Sound transactions are submitted before rejections. So a 429 spends nothing, and a faulty row cannot take the identifier of a sound one in the same message.
 - A wrong currency or amount used to be told without a look at the log. It is logged too, if the identifier itself can be read.
-- A pacs.002 has no identifier, so a faulty one is `PDNG` with its reason. A final status is thus always the payment's own, which settles [411](bug-411-misfitting-answer-gets-acsc.md): that `ACSC` is true of the payment that is named.
+- A pacs.002 has no identifier, so a faulty one is `PDNG` with its reason. A final status is thus always the payment's own, which settles [411](bugs/bug-411-misfitting-answer-gets-acsc.md): that `ACSC` is true of the payment that is named.
 - A return whose payment may yet be logged is `PDNG`. The price is that a mistyped UETR never gets a final status.
 - A rejection takes the payment's mark. Otherwise a gateway that has lost its memo key would pay a delayed copy.
 

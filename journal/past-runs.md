@@ -74,6 +74,6 @@ The black-box check judged [its frozen list](../test/black-box/PROMISES.md) at t
 | 0b86ed1, in part | 93 | 9 | 1 | 69 | 836,392 | 3,994,294 |
 | c260bde, in part | 91 | 11 | 1 | 73 | 768,702 | 3,605,745 |
 
-`c7b185c:results/checks/changed-tests.md` compares the tests of the two cores. No test of safety had become looser, and [the limits on time were restored](bug-t2-loosened-limits.md), except that the simulator's clocks are now within 0.5 s after healing, and not 2.
+`c7b185c:results/checks/changed-tests.md` compares the tests of the two cores. No test of safety had become looser, and [the limits on time were restored](bugs/bug-t2-loosened-limits.md), except that the simulator's clocks are now within 0.5 s after healing, and not 2.
 
 `test/check` can fail on real processes too. When all eight validators of a small network were rolled back together, which is beyond any promise, it found 11 of its 19 rules broken.

@@ -5,7 +5,7 @@ Date: 2027-01-04. Commit: 8263dbf. Status: current.
 **Problem.** Tried as a new user would, the ledger moved money correctly and was of no use to an instant-payment scheme. A
 pending transfer posted 195 s later and could not be withdrawn, a payee could not refuse, and nothing had a time or a reference.
 The constraint was that a plain transfer grow by no byte, and cost under 3% more. The rules are in
-[formats.md](../docs/formats.md#the-rules-of-payments).
+[formats.md](../docs/reference/formats.md#the-rules-of-payments).
 
 ## Decisions
 

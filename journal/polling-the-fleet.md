@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 248e8f5. Status: current.
 
-**Problem.** A client that started dialled every validator, since [one honest answer exposes retired keys](bug-w8c-new-clients.md). Sixty clients and 960 validators make 57,600 handshakes.
+**Problem.** A client that started dialled every validator, since [one honest answer exposes retired keys](bugs/bug-w8c-new-clients.md). Sixty clients and 960 validators make 57,600 handshakes.
 With thirty clients on a load machine, some missed the start of the load.
 
 Any one validator may be the only honest one, so the client needs something from each that a thief cannot make.

@@ -83,7 +83,7 @@ Later changes, and this review's own, were checked by someone who wrote none of 
 | Change | As strict? | Verdict |
 |---|---|---|
 | The `full` fault of `check` keeps taking any room that appears (76c4e56; seed 406630059) | Yes: the same validators must stop, with the same exit codes and patience, and vote again. | The test was wrong. The two that did not stop were killed after two minutes, and then loaded heights 431 and 432 from intact journals; one that had stopped loaded 267. So about 90,000 more transfers had reached disks with 256 KiB to spare, which were therefore not full. The sparse checkpoint fits (31 chunks of 256 KiB), but the disks were not kept, so that cause is inferred. The write that fails will now more often be the journal's than a checkpoint's; `TestFailedWriteStopsTheStore` covers the store's other writes. |
-| The referee excuses less (e012cf4) | Stricter than what it replaced: each excuse is a part of the old one. It remains weaker than the tests that first failed. | Sound. A forgotten promise is one that the old rule excused too, a fork of the seal is never excused, and the starved fleet's allowance only gained conditions. What is still excused is listed with [the known limits](../docs/limits.md). |
+| The referee excuses less (e012cf4) | Stricter than what it replaced: each excuse is a part of the old one. It remains weaker than the tests that first failed. | Sound. A forgotten promise is one that the old rule excused too, a fork of the seal is never excused, and the starved fleet's allowance only gained conditions. What is still excused is listed with [the known limits](../docs/reference/limits.md). |
 | `fence` was rewritten twice (b426f2d, c6156d1) | Yes: the same commands, compared exactly. The fences, the epoch's early end and the bench are unchanged. | Sound. The first shows the seal passing from v0 to v5, as the new rule demands. The second changes only the order of successors. It shows the dead v1 and v2 ranked before the slow but living v6, since a fenced committee's members gather no tardiness. That costs only time. |
 | `TestLiarsCostTimeButNoAnswer` founds networks until the liars lead a committee as well as the seal (b8ec374) | Yes: the same lies, load, patience and audit, and the liars start with more power. Liars that lead only the seal are no longer tried here. | The test was wrong. In the failed run all 17 runs of load were answered and audited, with a p99 of at most 340 ms. The liars logged `slow`, `fence` and `withhold`, and lost the seal at height 6; only `censor` was missing. That they never led a committee is inferred from this, and is what the ranking of successors intends. If leaders change during the restart it can still fail in this way, but cannot pass wrongly. |
 | `.ci/run` fuzzes from an empty cache (e66c939) | Yes for what a liar can do. It gives up the 800 or so inputs that earlier runs had gathered, which a fresh machine never had. | The diagnosis is right, and hides no bug. On replay, the input is v0's own draft for height 2 at c4a8410 (digest 002807), where it passes. At 3cc73c9 and 47e24ce v0 signs d3778f instead, so the input is a second true signature, and the proof of equivocation is correct. **The cure is incomplete:** the stored input `c3d9565f…` has that same old signature, on a header with two bytes changed. As it is, it passed 20 of 20 replays at various moments, but no longer tests what it was kept for. With those two bytes set to zero, 4 of 20 gave the false alarm, and the fuzzer can make that change from an empty cache. That input should go. The other seeds are recorded afresh in each run. |

@@ -9,7 +9,7 @@ by rotating to a key that it named; replays of that amendment then cost 4 s for 
 ## Decisions
 
 **Whatever an entry leaves behind has a quota**, in genesis, which an amendment can change for one processor
-([the list](../docs/amendments.md#quotas)). An entry beyond it is logged as `over_quota`. Skipping its bundle instead would have cost the
+([the list](../docs/operate/amendments.md#quotas)). An entry beyond it is logged as `over_quota`. Skipping its bundle instead would have cost the
 innocent entries beside it their answers.
 
 **Costly entries have a quota for each epoch, and no weight.** A rotation checks signatures, and an amendment may check hundreds of proofs

@@ -2,7 +2,7 @@
 
 Date: 2027-01-04. Commit: 185f48c. Status: current.
 
-*More rations have come since, and there are now 16 places for answers: see [S7](bug-s7-key-updates-and-questions.md) and [S11](bug-s11-costs-without-a-ration.md).*
+*More rations have come since, and there are now 16 places for answers: see [S7](bugs/bug-s7-key-updates-and-questions.md) and [S11](bugs/bug-s11-costs-without-a-ration.md).*
 
 **Problem.** The ledger's quotas bound what a processor can put in the log. Its requests were bounded only by connection, and a key
 may hold 16 connections and make new ones. With one key asking four single-threaded validators for all that is dear, the benchmark

@@ -37,7 +37,7 @@ But the longest wait under the heavy load was 46.6 s, against 21.2 s, while the 
 
 - After a blackout, validators that share one clock warn of `clock_skew`, for a header from before it. The guide tells their operators to check the clock, unless others log it too.
 - A wiped validator that is killed soon after it has restored warns that `a page of profiles is damaged`, on a sound disk. It fetches the page again.
-- A thaw after 60 s took an eighth to a quarter of the time missed. `docs/limits.md` says about a twenty-fifth, but these validators had a tenth of a core each.
+- A thaw after 60 s took an eighth to a quarter of the time missed. `docs/reference/limits.md` says about a twenty-fifth, but these validators had a tenth of a core each.
 - The judge does not count an entry of the kind `upgrade` as an amendment that was sent. So it reported B8 for the switch itself, at the position that `amend submit` had printed.
 
 **Not tried.** Regions, delays, large states and coded history. `tidewater-liar` falsifies no testimony of a roll call.

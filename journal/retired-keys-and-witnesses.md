@@ -24,7 +24,7 @@ and the present one can cause it too, until the validator has heard from the fle
 stop stays, and its message no longer says which log is false.
 
 **Not closed.** The blocks from which a client with a horizon starts are checked by their seals alone. So were those that
-a validator backfills, [until later](bug-w8-retired-keys-and-validators.md).
+a validator backfills, [until later](bugs/bug-w8-retired-keys-and-validators.md).
 
 ## Witnesses
 

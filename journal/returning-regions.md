@@ -91,7 +91,7 @@ A replay cost 25 ms of CPU for each MB on the fleet, or 0.12 core to keep level 
 - **95% within 25 s of a restart** is out of reach on those machines, by calculation. A restart takes about 8 s of CPU to load and 6 to replay, and each victim got about half a core.
 - **A fresh checkpoint on request is still not built.** It would have helped those wiped before the first checkpoint. It changes the log's rules, and adds a tenth of a core to every voter when committees have no vote to spare.
 - **What the wipe cost payers is not mended here.** Only 712 voted, since about 60 were still catching up when it began, and slots were fenced throughout.
-- **Archives still read their whole log after each start.** Remembering that would bring back [D1b](bug-d1b-complete-before-reading.md). Shares [are remembered](tomes.md), and that entry and [menders](menders.md) have a start and a repair at ten times the usual history. That repair had no real disk.
+- **Archives still read their whole log after each start.** Remembering that would bring back [D1b](bugs/bug-d1b-complete-before-reading.md). Shares [are remembered](tomes.md), and that entry and [menders](menders.md) have a start and a repair at ten times the usual history. That repair had no real disk.
 
 ## Wrong guesses
 

@@ -37,7 +37,7 @@ slow --duration 5s`), the new rules blamed no honest leader. They were not tried
 | 8 | The core does not ration the bundles that a member of its committee passes on. Only the node's inbox, which shares time between senders, bounds what forged ones cost | A trial had 1,280 signatures checked in one instant |
 | 9 | A voter that has executed a header does not check its proposer again in a later view. So a new leader can put forward its forerunner's header as if it were fresh. No gain was found in that | By reading |
 
-Findings 7 and 8 have been [mended since](bug-s11-costs-without-a-ration.md).
+Findings 7 and 8 have been [mended since](bugs/bug-s11-costs-without-a-ration.md).
 
 ## Ten planted bugs
 

@@ -19,8 +19,8 @@ Each has a test that failed first.
 
 ## Not fixed at the time
 
-These came from reading. The first, second, third and fifth have since been mended, each with a test: [W4](bug-w4-iso-20022.md),
-[S5](bug-s5-scopes.md), [S5a](bug-s5a-former-memo-key.md) and [S6a](bug-s6a-waiting-without-a-pause.md).
+These came from reading. The first, second, third and fifth have since been mended, each with a test: [W4](bugs/bug-w4-iso-20022.md),
+[S5](bugs/bug-s5-scopes.md), [S5a](bugs/bug-s5a-former-memo-key.md) and [S6a](bugs/bug-s6a-waiting-without-a-pause.md).
 
 | Finding | Why it matters |
 |---|---|

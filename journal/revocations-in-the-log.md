@@ -4,7 +4,7 @@ Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
 [Keys that callers cannot take](keys-that-callers-cannot-take.md) supersedes the entry's form. [Revocations in the tip](revocations-in-the-tip.md) closes what stays open.
 
-**Problem.** A revocation was an edit of one file. A gateway behind a changed link [never saw it](bug-114-old-authorities-stayed.md), and a bundle that validators held [was logged after it](bug-304-transfer-outlives-its-token.md).
+**Problem.** A revocation was an edit of one file. A gateway behind a changed link [never saw it](bugs/bug-114-old-authorities-stayed.md), and a bundle that validators held [was logged after it](bugs/bug-304-transfer-outlives-its-token.md).
 The command said "revoked" in both cases. Nobody can call a bundle back, so the fault was that "after" had no meaning.
 
 **Choice.** A revocation is an ordinary `claim`, whose dated key has a mark and the first 48 bits of the token's hash. It is in force from the first swap after it, and the log needs no new rule.

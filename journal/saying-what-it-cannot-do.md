@@ -20,7 +20,7 @@ A rotation keeps its wait, since no other gateway can finish it. I had missed th
 
 ## The seal
 
-The script of the frozen disk asks for payments to go on, and still fails. An answer from an unsaved seal could hide a second log after a crash ([bug 102](bug-102-gateways-missed-a-second-log.md)). Reading that code showed two ways to such an answer.
+The script of the frozen disk asks for payments to go on, and still fails. An answer from an unsaved seal could hide a second log after a crash ([bug 102](bugs/bug-102-gateways-missed-a-second-log.md)). Reading that code showed two ways to such an answer.
 A write that *failed* was only logged. It now stops the client, as any other failed write of the folder does. And a run of blocks that ended in a restart of the index kept no seal.
 
 ## Deposing nobody
@@ -51,7 +51,7 @@ With real processes, the cut-off gateway gave the payment back after 1.5 s, and 
 
 ## One processor's burden on another
 
-Nothing here changes [115](bug-115-one-payer-delays-another.md), [290](bug-290-many-memo-keys.md), [291](bug-291-false-returns-hold-up-events.md) or [297](bug-297-gateway-memory.md). What remains of each is outside a gateway's admission.
+Nothing here changes [115](bugs/bug-115-one-payer-delays-another.md), [290](bugs/bug-290-many-memo-keys.md), [291](bugs/bug-291-false-returns-hold-up-events.md) or [297](bugs/bug-297-gateway-memory.md). What remains of each is outside a gateway's admission.
 `after` is defined as the log's order. Only a rule of the log can bound open holds. A gateway with a horizon has nothing but the old block to judge a return by.
 
 **Tests.** `TestAGatewaySaysWithinTwoSecondsWhatItCannotDo`, `TestAnInstantPaymentIsGivenBackInTimeForTheStandby`, `TestAWriterThatFailsCostsUnderThreeSeconds` and `TestAFleetThatIsSlowDeposesNobody` run whole programs in simulated time.

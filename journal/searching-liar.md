@@ -82,7 +82,7 @@ about ten times as often, and found the worst defect. Each has a test, or a plot
 | A censor filled its batches with junk, to seem busy | Only bundles that are logged count as load |
 | A header named a slot of a view that its committee had left | No such slot is drafted or shown |
 
-Two more came from reading the code for [docs/liars.md](../docs/liars.md): a request for a batch now pays for its bytes, and a repeated
+Two more came from reading the code for [docs/internals/liars.md](../docs/internals/liars.md): a request for a batch now pays for its bytes, and a repeated
 vote no longer makes an aggregator repeat its sum at once.
 
 **It is not clean.** Before the last of those rules, 16 of 61,618 fresh seeds failed, and 5 of 2,511 combined ones. A sweep of 15,000 at ac7b2d9 was stopped early, and had failures too: seeds 9712737 and 9712740 are two.

@@ -18,7 +18,7 @@ So a dead writer, a lying validator and a full queue all have one remedy.
 
 - **A thief of the old key could have left entries with a writer that has the new one,** to be logged after the rotation. So the writer drops its guests
   when it loses the generation, and a message is good for one generation only.
-- **A signature is not enough.** The condition of a payment in ISO 20022 has the plain key of its TxId, which [validators must not see](bug-s5b-guessing-a-txid.md).
+- **A signature is not enough.** The condition of a payment in ISO 20022 has the plain key of its TxId, which [validators must not see](bugs/bug-s5b-guessing-a-txid.md).
   So the message is encrypted, under a signature of the long-term key that is never shown.
 - **A failed condition was a final answer while a copy could still be logged.** It now waits for the swap, as a forgotten key does.
 

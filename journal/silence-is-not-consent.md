@@ -2,11 +2,11 @@
 
 Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
-**Problem.** From inside the fleet, snapshots of every machine look like a blackout, and clocks that are all fast look like a long one. Gateways could [show a lost seal](bug-101-unmarked-backups.md),
+**Problem.** From inside the fleet, snapshots of every machine look like a blackout, and clocks that are all fast look like a long one. Gateways could [show a lost seal](bugs/bug-101-unmarked-backups.md),
 but validators resumed after 2 s whether or not any had spoken. A prototype with four real validators sealed a second log when its one gateway was late.
-[No rule among validators alone](bug-h10-fast-clocks.md) mends the clocks.
+[No rule among validators alone](bugs/bug-h10-fast-clocks.md) mends the clocks.
 
-**Choice.** Under protocol 6, validators wait for half of the processors in use. [The protocol](../docs/protocol.md#after-a-gap) has the rules, and `spec/consent.m` the model.
+**Choice.** Under protocol 6, validators wait for half of the processors in use. [The protocol](../docs/internals/protocol.md#after-a-gap) has the rules, and `spec/consent.m` the model.
 
 | Question | Options | Why |
 |---|---|---|

@@ -4,7 +4,7 @@ Date: 2027-01-09. Commit: 537f0ad. Status: current.
 
 [Keys that callers cannot take](keys-that-callers-cannot-take.md) supersedes the deposit's key.
 
-**Problem.** A key in the log is a hash of a `TxId` under a secret, the [tagger](bug-113-a-lost-key.md). If a processor lost its long-term key and
+**Problem.** A key in the log is a hash of a `TxId` under a secret, the [tagger](bugs/bug-113-a-lost-key.md). If a processor lost its long-term key and
 every gateway's folder, a paid message stayed `PDNG`, and another payment under its `TxId` was paid. A script showed both on real processes (bug 113).
 
 Such a processor knows no more than a validator. So either validators can confirm a guess, or someone else holds a secret for it.

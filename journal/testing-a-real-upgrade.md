@@ -17,7 +17,7 @@ A run logged 99,140 transfers, each once. The longest wait was 807 ms, on four b
 
 `TestAValidatorIsKilledAtEveryWriteOfASwitch` still builds today's source with a higher latest protocol, since it needs twelve switches. Its first is now from 5 to 6.
 
-**Its one failure by chance was the product's** ([610](bug-610-tests-that-assumed-no-laggard.md)). A roll call asked once, and counted a validator that was a block behind as absent. It now asks the absent again twice a second.
+**Its one failure by chance was the product's** ([610](bugs/bug-610-tests-that-assumed-no-laggard.md)). A roll call asked once, and counted a validator that was a block behind as absent. It now asks the absent again twice a second.
 `TestAValidatorThatCatchesUpDuringARollCallIsPresent` failed in 5 runs of 5 without that.
 
 **Fixtures.** Those under `protocol-5` were recorded 30 commits before 537f0ad. None of those commits touches a stored format, so they were not recorded again.

@@ -8,7 +8,7 @@ A model tested [the tree of hashes and `node import`](old-blocks-by-hashes.md), 
 |---|---|---|---|
 | One liar, or a doctored source, could add a block's `Order` or take it out, and the block was stored and served. No hash covers it, and votes that the next header names are not verified again | Reading | `CheckOrder` in the descent and the import | `TestABlockWithAFalseOrderFillsNoHole`, `TestAnImportTakesNoFalseOrder` |
 | A gateway with a horizon waited for good if its doubling search asked for a block that nobody gave, although it needed only later ones | Real processes: not ready in 40 s, twice. Now in 0.8 s | The search stays above such a block | `TestAWriterResumesThoughAllButItsHorizonIsPruned` |
-| Blocks below a lost one of protocol 3 never came | Known. On real processes with two lost stretches, a wiped validator lacked 52 blocks after 100 s, and its peers 14 to 22. Now 19 after six minutes, like two of its three peers | [Sightings](bug-107-blocks-below-a-lost-one.md) are back, only for headers before protocol 6 that no hash proves | `TestPeersLeadPastLostBlocksOfEarlierProtocols`, and the earlier test of retired keys |
+| Blocks below a lost one of protocol 3 never came | Known. On real processes with two lost stretches, a wiped validator lacked 52 blocks after 100 s, and its peers 14 to 22. Now 19 after six minutes, like two of its three peers | [Sightings](bugs/bug-107-blocks-below-a-lost-one.md) are back, only for headers before protocol 6 that no hash proves | `TestPeersLeadPastLostBlocksOfEarlierProtocols`, and the earlier test of retired keys |
 | Nor could they be imported | Known. On real processes, the flag took 35 that an import without it had refused | `--trust-sources`. It is off by default, since a seal may be of another log | `TestOnlyATrustedSourceOfAnEarlierProtocolPassesLostBlocksBySeals` |
 | Below many lost blocks, a sweep mostly found just the hole's lowest, since strides were bounded by the height and not by the hole | Real processes, then simulated: 107 minutes for 60 blocks below 740 lost ones. Now 30 | The bound | `TestBlocksBelowManyLostOnesComeSoon` |
 | After each start, the blocks' scrub, and so `complete`, waited for the whole tree, which grows with the log's age. And the patrol began that check again before a long one had ended | Reading | Turns of 5 s, and the patrol waits | `TestALargeTreeHoldsUpNoBlocksAndIsCheckedToItsEnd` |

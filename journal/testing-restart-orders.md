@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 3a9ce34. Status: current.
 
-A model that tested restart orders followed [the guide](../docs/recovery.md#restarting-the-log) with fleets of 4, 7 and 8, under about 160 transfers a second.
+A model that tested restart orders followed [the guide](../docs/operate/recovery.md#restarting-the-log) with fleets of 4, 7 and 8, under about 160 transfers a second.
 It recorded every answer, and afterwards submitted every key again. An answer from a kept block had to be unchanged, an audit had to have each key once at the position given, and the gateways' balances had to be the audit's.
 
 ## What it found

@@ -3,7 +3,7 @@
 Date: 2027-01-05. Commit: 9605015. Status: current.
 
 **The problem.** A processor that does not write Go had `curl` and an OpenAPI document. It had to get retries right by itself,
-and could check a receipt only by running our binary. Nothing showed that [the formats](../docs/formats.md) were enough
+and could check a receipt only by running our binary. Nothing showed that [the formats](../docs/reference/formats.md) were enough
 to verify one elsewhere, since their second reader is in Go and judges no forgery.
 
 ## Choices

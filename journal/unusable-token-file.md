@@ -15,6 +15,6 @@ Date: 2027-01-08. Commit: 648fb4a. Status: current.
 
 A replaced file has no links left. One that an editor has renamed as a backup still has one, so the mount's source is compared too. That also covers a mounted folder that is moved away.
 
-**Limits.** Nothing inside a mount shows that a symbolic link outside has been pointed elsewhere, if the old file stays. For a power cut in the middle of a write, see [bug 287](bug-287-revoked-token-came-back.md).
+**Limits.** Nothing inside a mount shows that a symbolic link outside has been pointed elsewhere, if the old file stays. For a power cut in the middle of a write, see [bug 287](bugs/bug-287-revoked-token-came-back.md).
 
 **Tests.** `TestNoChangeOutsideAMountLeavesATokenWorking`, and a part of `TestPayments`.

@@ -31,7 +31,7 @@ The figures for paths that were not built are estimates, from [unit costs](unit-
 
 ## What was chosen
 
-[The protocol](../docs/protocol.md) has the rules. Three choices carry the rest.
+[The protocol](../docs/internals/protocol.md) has the rules. Three choices carry the rest.
 
 **The timetable never slips.** The old rounds stretched when the fleet was slow, and staggering, previews and early ends of epochs all
 served that. Now a slow fleet just seals more rounds under one header, at the same price for each header. So one default serves

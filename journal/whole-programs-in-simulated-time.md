@@ -30,7 +30,7 @@ Goroutines run in any order, and keys are random, so a run cannot be replayed.
 
 The thirteen tests of gateways passed ten times each, at the lowest priority on a crowded machine. Once through, they take about 120 s of a core.
 
-**What CI gives up.** It no longer limits a real gap in receipts to 25 rounds, which is how [600](bug-600-a-past-outage-kept-deadlines-long.md) was found. That bug has a simulated test.
+**What CI gives up.** It no longer limits a real gap in receipts to 25 rounds, which is how [600](bugs/bug-600-a-past-outage-kept-deadlines-long.md) was found. That bug has a simulated test.
 The stage that ran alone is gone. That saves about 20 s, and not the minutes that were hoped for.
 
 **Still on real processes** are the tests of gateways that crash, run commands or TLS, or need the previous release. `TestAGatewayGetsThroughManyEntriesFromBeforeItsHorizon` is one, and has a real horizon.

@@ -9,7 +9,7 @@ import (
 )
 
 // The worst case: the network's room stays full while holds come and go, no two share a group of positions or an account, and
-// every processor asks for the holds from and to its accounts. docs/sizing.md counts on the result.
+// every processor asks for the holds from and to its accounts. docs/operate/sizing.md counts on the result.
 func TestAFullTableOfHoldsFitsItsBudget(t *testing.T) {
 	const processors, budget = 60, 300 << 20
 	heap := func() uint64 {

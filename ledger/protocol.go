@@ -10,7 +10,7 @@ import (
 // No version is ever dropped, since audits replay from genesis and receipts are kept for good.
 type Protocol uint8
 
-// The protocols that this program knows. docs/formats.md says how they differ.
+// The protocols that this program knows. docs/reference/formats.md says how they differ.
 const (
 	Protocol3 Protocol = 3
 	Protocol4 Protocol = 4

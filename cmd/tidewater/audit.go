@@ -36,11 +36,11 @@ type auditCommand struct {
 	Until *uint64 `group:"How far" placeholder:"POSITION" help:"Stop at exactly this position."`
 	// Following checks each block as it comes, and outlasts outages; the gain was not measured. It is off so that an audit ends,
 	// with a verdict. Turn it on for a standing auditor. No journal entry is about the default;
-	// journal/bug-t5-an-outage-at-the-start-of-follow.md has the outages.
+	// journal/bugs/bug-t5-an-outage-at-the-start-of-follow.md has the outages.
 	Follow bool `group:"How far" help:"Keep up with the live log until interrupted."`
 	// With a state, the next audit goes on from where this one stopped; the time saved was not measured. It is off since it needs
 	// a folder, and a resumed audit does not ask validators for the earlier blocks again. Turn it on to audit a long log
-	// repeatedly. See journal/audit.md and journal/bug-w7-resumed-audits.md.
+	// repeatedly. See journal/audit.md and journal/bugs/bug-w7-resumed-audits.md.
 	State    string        `group:"How far" placeholder:"FOLDER" help:"Save progress here, and resume from it."`
 	Patience time.Duration `group:"How far" default:"1m" help:"How long to wait for a validator that is down or restoring, or for --until."`
 

@@ -1,5 +1,5 @@
 # "page" means that money is not moving, that one more fault would stop it, or that someone lies. "ticket" means that margin is being used up.
-# The thresholds suit the default round of 50 ms and epochs of a minute. docs/recovery.md explains the remedies.
+# The thresholds suit the default round of 50 ms and epochs of a minute. docs/operate/recovery.md explains the remedies.
 # They hold for scrapes up to a minute apart, of which two in a row may be missed. A missed scrape ends a series, and would
 # restart the wait of "for", so gauges are read with last_over_time, and a short rate has the irate of the last two samples behind it.
 groups:

@@ -96,7 +96,7 @@ class Judge:
                     self.broken[promise].append(where + (why() if callable(why) else why)[:600])
         return ok
 
-    # The ledger, by the rules of docs/formats.md.
+    # The ledger, by the rules of docs/reference/formats.md.
 
     def replay(self):
         s, log = self.start, self.log
@@ -823,7 +823,7 @@ class Judge:
 
 
 def unescaped(cell: str) -> str:
-    """A reference as it was sent, from its cell in the audit's entries, by the rule in docs/auditors.md."""
+    """A reference as it was sent, from its cell in the audit's entries, by the rule in docs/audit/auditors.md."""
     text = re.sub(r"""^'(?=['" ]*[-=+@－＝＋＠])""", "", cell)
     return re.sub(r"\\u([0-9a-f]{4})", lambda code: chr(int(code[1], 16)), text)
 

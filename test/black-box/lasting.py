@@ -188,7 +188,7 @@ def coded_power(r):
 
 @scenario(epoch="4s", shape="4x4", rate=1000, old=True)
 def upgrade(r):
-    """By docs/upgrading.md, on a ledger of protocol 3 that nine of sixteen have pruned. The old program switches it to 5."""
+    """By docs/operate/upgrading.md, on a ledger of protocol 3 that nine of sixteen have pruned. The old program switches it to 5."""
     s, net, r.archives = Keeper(r), r.net, r.all[:7]
     Wider(r)
 

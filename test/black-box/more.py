@@ -611,7 +611,7 @@ def read(path):
 
 
 def writer_of(log: bytes, processor: int, key: str) -> bytes:
-    """The key that signed the bundle of an entry, from a raw log. docs/formats.md has the offsets."""
+    """The key that signed the bundle of an entry, from a raw log. docs/reference/formats.md has the offsets."""
     entry = log.index(uuid.UUID(key).bytes)
     for start in range(entry - 216, -1, -1):
         count, length = (int.from_bytes(log[start + a:start + b], "big") for a, b in ((114, 116), (212, 216)))
@@ -1163,7 +1163,7 @@ class Bank(Operator):
 
 @scenario(shape="1x4", rate=LIGHT)
 def iso(r):
-    """W4, W10 and W11, and what docs/iso20022.md says."""
+    """W4, W10 and W11, and what docs/integrate/iso20022.md says."""
     s = Bank(r)
     a, b, third = s.payer, s.payee, s.c.of[2][0]
     of = lambda p, index: f"{p}:{QUIET + index}"

@@ -79,7 +79,7 @@ func (d *drill) finish(ctx context.Context, _ *op) {
 	d.send(ctx, d.prober, d.safe, d.closed, 1, terms{})
 }
 
-// controls is what a replay keeps for the rules of docs/formats.md#controls. Only the authority's permits are sent.
+// controls is what a replay keeps for the rules of docs/reference/formats.md#controls. Only the authority's permits are sent.
 type controls struct {
 	limits  map[int]limits
 	outflow map[[2]int64]int64   // by processor and day

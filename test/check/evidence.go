@@ -232,7 +232,7 @@ func readCSV(path string, columns int, take func([]string) error) error {
 	return fmt.Errorf("%s: %w", path, err)
 }
 
-// readBlocks takes the headers and slots from a raw log, as docs/formats.md lays them out.
+// readBlocks takes the headers and slots from a raw log, as docs/reference/formats.md lays them out.
 func (e *evidence) readBlocks(path string) error {
 	const heightAt, previousAt, timeAt, positionAt, hailedAt = 1, 9, 57, 115, 435
 	file, err := os.Open(path)
@@ -362,5 +362,5 @@ func (e *evidence) verifyReceipts(ctx context.Context, n *network, dir string, o
 	return errors.Join(append(errs, ctx.Err())...)
 }
 
-// formulaGuard matches the apostrophe that an audit puts before a cell that a spreadsheet would run (docs/auditors.md).
+// formulaGuard matches the apostrophe that an audit puts before a cell that a spreadsheet would run (docs/audit/auditors.md).
 var formulaGuard = regexp.MustCompile(`^'(['" ]*[-=+@－＝＋＠])`)

@@ -45,7 +45,7 @@ type genesis struct {
 	Processors []opening `json:"processors"`
 }
 
-// roundBound is the bound of docs/guarantees.md, in sealed rounds. The order of the seal's leaders cannot be seen from
+// roundBound is the bound of docs/reference/guarantees.md, in sealed rounds. The order of the seal's leaders cannot be seen from
 // outside, so it always allows for one faulty leader of the seal. It allows nothing for changes of epoch.
 func (g *genesis) roundBound() int {
 	const sealLeaders = 1

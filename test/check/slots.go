@@ -21,7 +21,7 @@ const (
 	kindPermit   = 18
 )
 
-// A slot is one of the raw log's, as docs/formats.md lays it out.
+// A slot is one of the raw log's, as docs/reference/formats.md lays it out.
 type slot struct {
 	block     int // its index
 	round     uint64

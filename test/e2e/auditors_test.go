@@ -16,7 +16,7 @@ import (
 // space and lines of progress, and with anything in place of an ellipsis.
 func TestAuditorsGuide(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile(filepath.Join(Root(), "docs", "auditors.md"))
+	guide, err := os.ReadFile(filepath.Join(Root(), "docs", "audit", "auditors.md"))
 	if err != nil {
 		t.Fatal(err)
 	}

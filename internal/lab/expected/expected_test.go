@@ -78,7 +78,7 @@ func TestEachEntryNamesATestAndGivesItsLimitAndReason(t *testing.T) {
 
 func TestEachSeedNamesABugOfTheJournal(t *testing.T) {
 	for _, s := range Seeds {
-		if accounts, _ := filepath.Glob(root + "/journal/bug-" + strings.ToLower(s.Bug) + "-*.md"); len(accounts) == 0 {
+		if accounts, _ := filepath.Glob(root + "/journal/bugs/bug-" + strings.ToLower(s.Bug) + "-*.md"); len(accounts) == 0 {
 			t.Errorf("seed %s %d names the bug %q, which has no file in the journal", s.Scenario, s.Number, s.Bug)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// The model's limits, permits and closures follow docs/formats.md. Only runs under protocol 6 or later have any.
+// The model's limits, permits and closures follow docs/reference/formats.md. Only runs under protocol 6 or later have any.
 
 // treasury is the authority's only account.
 var treasury = ledger.Account{Processor: ledger.Authority}

@@ -43,7 +43,7 @@ type Retention struct {
 	// Naming Archives turns pruning on, which bounds the disk: about 26 MiB after an hour's load, against an archive's 384.
 	// It is off since a validator that prunes cannot be audited from genesis, and others must keep the log.
 	// Turn it on when the disk would fill, and more validators and operators than may be faulty keep everything. See
-	// journal/an-hour.md and journal/bug-d2-two-archives-were-all-the-history.md.
+	// journal/an-hour.md and journal/bugs/bug-d2-two-archives-were-all-the-history.md.
 	Archives []ledger.ValidatorID // validators that keep everything
 	Copies   int                  // the fewest of them that must show that they hold a block; 2 if zero
 	// Keep is the least stretch of recent log that stays whole, although it is coded or archives hold it. See KeepsWhole for zero.
@@ -54,7 +54,7 @@ type Retention struct {
 	// AcceptRiskOfLoss makes Copies enough, although that many archives may all be faulty.
 	// Fewer validators then keep the whole log, where a third of the fleet must otherwise; the saving was not measured. It is off
 	// since committed blocks are gone for good if those few lie or lose their disks. Turn it on only for a log that you can afford
-	// to lose. See journal/bug-d2-two-archives-were-all-the-history.md.
+	// to lose. See journal/bugs/bug-d2-two-archives-were-all-the-history.md.
 	AcceptRiskOfLoss bool
 }
 

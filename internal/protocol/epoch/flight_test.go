@@ -68,7 +68,7 @@ func TestTheFlightIsWhatTheFleetHasLatelySealed(t *testing.T) {
 			for range 100 {
 				table.seal(500*time.Millisecond, roundsPerSecond/2)
 			}
-			span, most := 700*time.Millisecond, uint8(20) // as docs/protocol.md has them
+			span, most := 700*time.Millisecond, uint8(20) // as docs/internals/protocol.md has them
 			if protocol >= ledger.Protocol6 {
 				span, most = 1800*time.Millisecond, 36
 			}

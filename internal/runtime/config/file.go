@@ -45,7 +45,7 @@ func (n *Node) settings() []setting {
 		{"segment_kib", &n.SegmentKiB, "The size of the log's files, which are pruned whole. Only tests need less than the default."},
 		// This lets a fleet resume after a blackout although over half of the processors in use stay away. It gains no speed. It is off since
 		// snapshots of all machines, or clocks that are all fast, then pass unless a gateway objects within seconds. Turn it on for one start,
-		// by "A blackout" in docs/recovery.md. The networks of dev and host have it on. See journal/silence-is-not-consent.md.
+		// by "A blackout" in docs/operate/recovery.md. The networks of dev and host have it on. See journal/silence-is-not-consent.md.
 		{"waive_silent", &n.WaiveSilent, "After a gap, go on without the processors that say nothing. A seal that one shows still counts. Default: false."},
 		{"log.level", &n.Log.Level, "debug, info, warn or error. Default: info."},
 		{"log.format", &n.Log.Format, "text or json. Default: text."},

@@ -36,7 +36,7 @@ func replace(lines, format string) string {
 
 var code = regexp.MustCompile(`^\\u[0-9a-f]{4}`)
 
-// AppendCell appends a quoted CSV cell. docs/auditors.md has the rules, and how to undo them.
+// AppendCell appends a quoted CSV cell. docs/audit/auditors.md has the rules, and how to undo them.
 func AppendCell(row []byte, text string) []byte {
 	row = append(row, '"')
 	if isFormula(text) {

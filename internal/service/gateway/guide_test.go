@@ -15,14 +15,14 @@ import (
 // white space, and with anything in place of an ellipsis.
 func TestGuide(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "processors.md"))
+	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "start", "processors.md"))
 	must(t, err)
-	sequel, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "payments.md"))
+	sequel, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "payments.md"))
 	must(t, err)
-	messages, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "iso20022.md"))
+	messages, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "iso20022.md"))
 	must(t, err)
 	guide = append(append(guide, sequel...), messages...)
-	files, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "files.md"))
+	files, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "files.md"))
 	must(t, err)
 	guide = append(guide, strings.ReplaceAll(string(files), "\ntidewater ", "\n'"+e2e.Binary(t)+"' ")...)
 	if _, err := exec.LookPath("curl"); err != nil {

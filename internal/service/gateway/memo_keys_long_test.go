@@ -30,7 +30,7 @@ func (n network) memoKeysInFile(t *testing.T) []*keys.MemoPrivate {
 	return all
 }
 
-// readable counts the memos between processors 0 and 1 that some secrets decrypt, by docs/formats.md, given every public key.
+// readable counts the memos between processors 0 and 1 that some secrets decrypt, by docs/reference/formats.md, given every public key.
 func readable(t *testing.T, c *client.Client, secrets []*keys.MemoPrivate, positions []uint64) (count int) {
 	must(t, c.AwaitMemoKeys(t.Context(), positions[len(positions)-1]))
 	for _, position := range positions {

@@ -30,7 +30,7 @@ func TestPagesOfFlags(t *testing.T) {
 	must(t, err)
 	_, port, _ := net.SplitHostPort(addresses[0])
 	squeeze := func(text string) string { return strings.Join(strings.Fields(text), "") }
-	for _, name := range []string{"mutual-tls.md", "access-log.md", "webhooks.md"} {
+	for _, name := range []string{"integrate/mutual-tls.md", "integrate/access-log.md", "integrate/webhooks.md"} {
 		page, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", name))
 		must(t, err)
 		g, dir := &n.Gateways[0], t.TempDir()

@@ -48,7 +48,7 @@ func (d day) testGuide(t *testing.T) {
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
-	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "settlement.md"))
+	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "settlement.md"))
 	must(t, err)
 	dir := t.TempDir()
 	must(t, os.Symlink(string(d.Dir), filepath.Join(dir, ".tidewater")))

@@ -1,4 +1,4 @@
-// Runs the examples of docs/outbox.md and docs/mutual-tls.md against a real network.
+// Runs the examples of docs/integrate/outbox.md and docs/integrate/mutual-tls.md against a real network.
 import assert from "node:assert/strict";
 import { execFileSync, spawn, type ChildProcess, type SpawnOptions } from "node:child_process";
 import { randomBytes } from "node:crypto";
@@ -259,7 +259,7 @@ test("the outbox pays each row once, and the inbox stores each event once", { sk
     env: { ...env, TIDEWATER_URL: `http://${address}`, TIDEWATER_TOKEN: token },
   });
 
-  await sql(block("outbox.md", "sql"));
+  await sql(block("integrate/outbox.md", "sql"));
   await sql(`insert into outbox (payer, payee, amount, reference) values
     ('1:1', '0:1', 1, 'foreign'), ('0:1', '1:1', 9223372036854775807, 'too much'), ('0:2', '1:1', 1, null),
     ('0:2', '1:1', 1, '''); drop table inbox; -- "\\')`);
@@ -295,12 +295,12 @@ test("the outbox pays each row once, and the inbox stores each event once", { sk
 
 test("the example of mutual TLS reads a balance", async (t) => {
   const [cwd, address] = [network.home, `127.0.0.1:${await freePort()}`];
-  await run("sh", ["-ec", block("mutual-tls.md", "sh")], { cwd });
+  await run("sh", ["-ec", block("integrate/mutual-tls.md", "sh")], { cwd });
   const { command, token } = network.gateway(0);
-  const flags = block("mutual-tls.md", "flags").trim().split(" ");
+  const flags = block("integrate/mutual-tls.md", "flags").trim().split(" ");
   const secure = new Service([...command, "--standby", "--listen", address, "--data-dir", "tls", ...flags], { cwd });
   t.after(() => secure.stop());
-  writeFileSync(local("dist/mutual-tls.mjs"), block("mutual-tls.md", "js"));
+  writeFileSync(local("dist/mutual-tls.mjs"), block("integrate/mutual-tls.md", "js"));
   const env = { ...process.env, URL: `https://${address}`, TOKEN: token };
   const { stdout } = await run(process.execPath, [local("dist/mutual-tls.mjs")], { cwd, env });
   assert.equal(stdout.trim(), (await new Gateway(network.gateway(0)).balance("0:1")).balance);

@@ -25,7 +25,7 @@ func (f *founder) shell(script string) *exec.Cmd {
 	command.Dir = f.dir
 	command.Env = slices.Concat(os.Environ(), f.env, []string{
 		"PATH=" + filepath.Dir(e2e.Binary(f.t)) + ":" + os.Getenv("PATH"),
-		"SOFTHSM2_CONF=" + filepath.Join(f.dir, "softhsm2.conf"), // as docs/hsm.md exports it
+		"SOFTHSM2_CONF=" + filepath.Join(f.dir, "softhsm2.conf"), // as docs/operate/hsm.md exports it
 	})
 	return command
 }
@@ -45,7 +45,7 @@ func (f *founder) start(script string) {
 	background(f.t, f.shell(script[:last]+"exec "+script[last:]))
 }
 
-func foundingSteps(t *testing.T) []string { return commandsOf(t, "founding.md", 7) }
+func foundingSteps(t *testing.T) []string { return commandsOf(t, "operate/founding.md", 7) }
 
 // commandsOf returns a guide's blocks of commands.
 func commandsOf(t *testing.T, name string, count int) (steps []string) {

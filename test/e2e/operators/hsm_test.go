@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-// Every party has a token of its own, and goes through docs/hsm.md wherever that departs from the operator's guide.
+// Every party has a token of its own, and goes through docs/operate/hsm.md wherever that departs from the operator's guide.
 func TestTheGuideKeepsKeysInAnHSM(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("softhsm2-util"); err != nil {
 		t.Skip("softhsm2 is not installed")
 	}
-	steps, guide := foundingSteps(t), commandsOf(t, "hsm.md", 6)
+	steps, guide := foundingSteps(t), commandsOf(t, "operate/hsm.md", 6)
 	token, approve, rotate := guide[0]+guide[1], guide[4], guide[5]
 	steps[0], steps[1] = token+guide[2], token+guide[3]
 	operators, authority := found(t, steps)

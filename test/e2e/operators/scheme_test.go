@@ -14,9 +14,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
-func TestSchemesGuide(t *testing.T) { followGuide(t, "scheme.md") }
+func TestSchemesGuide(t *testing.T) { followGuide(t, "operate/scheme.md") }
 
-func TestTheAuthoritysGuide(t *testing.T) { followGuide(t, "authority.md") }
+func TestTheAuthoritysGuide(t *testing.T) { followGuide(t, "operate/authority.md") }
 
 // followGuide runs each command of a guide. What it prints must be the text after it, but for white space, and
 // with anything in place of an ellipsis.

@@ -26,7 +26,7 @@ import (
 
 var maxWait = flag.Duration("max-wait", 0, "how long a transfer may wait during an upgrade; only a quiet machine can be held to it")
 
-// upgrader takes a local network from the previous release to this program, by docs/upgrading.md.
+// upgrader takes a local network from the previous release to this program, by docs/operate/upgrading.md.
 type upgrader struct {
 	*changer
 	old string

@@ -3,7 +3,7 @@
 //
 // A gateway deposits each tagger in the log, wrapped under a secret that its memo key shares with the authority's. Once an amendment
 // has replaced a processor's key, the authority's gateway releases those secrets to the new one. Validators can compute none of them,
-// and need no rule for this: a deposit is an attest, and a release is a notice. See docs/formats.md.
+// and need no rule for this: a deposit is an attest, and a release is a notice. See docs/reference/formats.md.
 package escrow
 
 import (

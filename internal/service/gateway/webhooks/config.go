@@ -29,7 +29,7 @@ const (
 	minSecret, maxSecret = 24, 64
 )
 
-// Webhook is one receiver, as Load has checked it. docs/webhooks.md describes the settings.
+// Webhook is one receiver, as Load has checked it. docs/integrate/webhooks.md describes the settings.
 type Webhook struct {
 	Name    string   `toml:"name"`
 	URL     string   `toml:"url"`

@@ -1,4 +1,4 @@
-// A gateway's answer with receipts, whole or in the form of "Shared receipts" in docs/formats.md.
+// A gateway's answer with receipts, whole or in the form of "Shared receipts" in docs/reference/formats.md.
 import type { Claims } from "../types.js";
 import { checkClaims, claimsOf, RUN_LENGTH } from "./claims.js";
 import { bytes, digest, hash, list, struct, text, u32, u64, unlessEmpty, type Hex } from "./codec.js";

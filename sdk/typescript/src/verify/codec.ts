@@ -1,4 +1,4 @@
-// The notation of docs/formats.md. A Format reads a value from JSON, refusing all but one way to write it, and
+// The notation of docs/reference/formats.md. A Format reads a value from JSON, refusing all but one way to write it, and
 // gives the bytes that are hashed.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-/** The checks that a receipt must pass, in the order of docs/formats.md. */
+/** The checks that a receipt must pass, in the order of docs/reference/formats.md. */
 export type Check =
   | "form" // the JSON is written in the one way that is allowed
   | "claims" // what is in plain sight is what the proof gives

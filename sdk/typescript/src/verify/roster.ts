@@ -1,4 +1,4 @@
-// Who may vote and who may amend: "Genesis and the roster" in docs/formats.md.
+// Who may vote and who may amend: "Genesis and the roster" in docs/reference/formats.md.
 import { digest, type Hex } from "./codec.js";
 import { Amendment, Genesis, Terms, type Validator } from "./formats.js";
 import { demand } from "./invalid.js";

@@ -1,4 +1,4 @@
-// The light client: "Trust" in docs/formats.md.
+// The light client: "Trust" in docs/reference/formats.md.
 import { digest, hash, list, struct, u64, type Value } from "./codec.js";
 import { Amendment, Header, type Certificate, type Genesis } from "./formats.js";
 import { demand } from "./invalid.js";

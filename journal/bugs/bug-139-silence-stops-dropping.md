@@ -1,0 +1,28 @@
+# 139: a twelfth of the fleet can stop all dropping by silence (open)
+
+Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+
+**How it showed.** It was known from the design of coded history. Among 16 simulated keepers with five silent, nothing is dropped.
+
+**Cause.** Dropping takes 880 claims of 960, so that the shares outlive 319 liars and the loss of a quarter.
+
+**Why no rule mends it under shares 1.** A rule that outlasts 319 silent liars must drop on 641 claims. It hears just the same if the silent are honest and have nothing yet, and 319 of the 641 lie.
+Once a quarter is lost too, 82 holders are left. With four twins for each shard, they may have only 21 different shards of the 81 that are needed. That would trade a full disk for lost blocks.
+
+| Weighed | Verdict |
+|---|---|
+| Fall back to 641 claims after a wait, or when a disk fills | The loss above. A wait does not show who is honest |
+| Some validators keep whole blocks by a rota, while claims are few | Any 82 may be the ones left, so nearly all would have to |
+| A shard of its own for each validator, 81 of 960 | Safe, with one holder to spare. It is another format, and each repair then fetches the whole log |
+| Drop once f+1 and a quarter more keep every block | Safe, and of no use by default |
+
+**The attempt.** The first was built, on the branch `tried-139-drop-on-a-quorum`. With five of 16 silent, 52 blocks were then dropped, so the expected failure passed.
+A second test there lets five of the claimants lie and loses four more validators, as the guarantee allows. Dropped blocks could no longer be read, with seven honest disks left.
+The keepers hear the same in both tests until they drop, so no rule passes both. Only another format, with more shards for each validator, could.
+
+Extra shards for the silent were weighed again with [the panel](../coding-once.md). Taking further ones of the 240 proves nothing by counting, since each then has as many more holders. So it takes new shards,
+with four times the hashes, claims of their own, and a repair that always decodes. That was not built.
+
+Operators can remove the silent by an amendment, and `too_few_shares` says when that is due.
+
+**Test.** `TestAThirdOfTheFleetCannotStopDroppingBySilence` is expected to fail.
