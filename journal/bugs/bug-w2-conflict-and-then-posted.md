@@ -11,7 +11,7 @@ An independent test on real processes and the independent check of the promises 
 queue. If their keys had passed the horizon meanwhile, it called them `forgotten`, which says that they were not submitted. Yet a leader could still order those bundles. It now
 says so only once it has seen its own next swap logged, which voids them.
 
-A refusal still speaks only of its own request, as [the guide](../../docs/start/processors.md#forgetting-old-keys) now says: no gateway can know what another has been given.
+A refusal still speaks only of its own request, as [the guide](../../docs/operate/horizon.md#forgetting-old-keys) now says: no gateway can know what another has been given.
 
 **Tests.** `TestAChainWithAForgottenKeyIsNotSubmittedAndIsNoConflict`, and `TestWhatTheWritersOwnBundleMayYetLogIsNotCalledForgotten`, which fails without the second fix.
 

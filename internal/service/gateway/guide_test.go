@@ -15,16 +15,12 @@ import (
 // white space, and with anything in place of an ellipsis.
 func TestGuide(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "start", "processors.md"))
-	must(t, err)
-	sequel, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "payments.md"))
-	must(t, err)
-	messages, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "iso20022.md"))
-	must(t, err)
-	guide = append(append(guide, sequel...), messages...)
-	files, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "files.md"))
-	must(t, err)
-	guide = append(guide, strings.ReplaceAll(string(files), "\ntidewater ", "\n'"+e2e.Binary(t)+"' ")...)
+	var guide []byte
+	for _, name := range []string{"start/first-payment.md", "integrate/api.md", "integrate/payments.md", "integrate/iso20022.md", "integrate/files.md"} {
+		page, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", name))
+		must(t, err)
+		guide = append(guide, page...)
+	}
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the guide needs curl")
 	}
