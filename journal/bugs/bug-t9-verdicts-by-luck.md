@@ -20,7 +20,8 @@ Views and epochs changed nothing, since every member had learned the same. A com
 **What the slack for a move costs.** A new owner or mode now looks like a move if it comes within 100 ms of a write to the directory. That costs a catching up, and no answer. A clean stop of 537f0ad did not write the folder's own directory in a trial.
 
 **Options for the detector's crash.** Running a crashed package again would hide a crash of the product that looks like it. Changing only the one test would leave every other with many goroutines exposed.
-Two helpers, in the bench's tests and the store's sweep, start bubbles that the script does not recognise. Neither has crashed.
+A search of the text for such tests missed 41, which reach a bubble through a helper. Eight of them run under the detector, though none had crashed. So `test/bubbles` now follows every name in the source.
+One entrance to all bubbles, which would take the threads away by itself, was not built: it would also take them from tests with real clocks that run in parallel.
 
 **What found nothing else.**
 

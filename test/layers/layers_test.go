@@ -21,7 +21,7 @@ const gateway = "internal/service/gateway/"
 // layers lists every package, from the top. One may import only from the lines below its own, and from
 // its own subfolders, which share its line unless they are listed.
 var layers = [][]string{
-	{"test/check", "cmd", "test/e2e"},
+	{"test/check", "cmd", "test/e2e", "test/bubbles"},
 	{"internal/lab/sim"}, // its cost model sends the benchmark's load
 	{"internal/lab/bench", "internal/lab/fill", "internal/lab/memfleet"},
 	{"internal/lab/devnet"},
