@@ -37,8 +37,6 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
 - [After a gap, silence is not consent](silence-is-not-consent.md): a fleet that has restarted asks half of the processors what they last saw, and what time it is.
 - [A restart order retires every earlier signature](restart-orders.md): after lost blocks, operators name the last header, and votes are signed under their order.
-- [Restart orders on real processes](testing-restart-orders.md): a tester found an audit that panicked, a kept receipt that was called lost, and an order that was begun twice.
-- [The positions that an order leaves out](testing-left-out-positions.md): a tester found an audit that skipped a block, and ISO 20022 payments that failed for good.
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.
 - [Credit, and fences only where they help](pressure.md): a window of unlogged bytes for each writer, and what a trace of 960 validators showed of dead committees.
@@ -50,6 +48,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Large batches travel as shards](shards.md): erasure fragments spare a leader's uplink, at the price of a hop.
 - [The draw and dead validators](spreading-the-dead.md): the draw spreads missing validators evenly over the committees.
 - [Which heuristics earn their place](heuristics.md): each needs a simulated trial that gets worse without it.
+- [What a writer waits for](what-a-writer-waits-for.md): leaders report certificates, so a resend needs no seal; fewer copies in an overload; 122 with the real writer.
 
 ## The ledger
 
@@ -60,6 +59,11 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Checkpoints that are not still pictures](fuzzy-checkpoints.md): copy a few chunks after each block, and let whoever restores add the later changes.
 - [Founding and amending without a trusted party](founding-and-amending.md): genesis is a function of the members' descriptors, and an amendment is signed offline.
 - [Upgrading a ledger that exists](switching-protocols.md): tagged fields, an entry that old logs cannot hold, and old programs that stop on the word of f+1.
+- [A token's revocation has a position in the log](revocations-in-the-log.md): an entry names the token, and the next generation puts it in force.
+- [Bug 114: a gateway that skipped a revocation's block](revocations-in-the-tip.md): the tip sums up the list, and a client is learning until it has that.
+- [The log limits a theft, lets the authority clean up, and closes accounts](limits-permits-and-closures.md): daily limits, permits, a closed account as a balance of −1, and a bound on all holds.
+- [A preset for a peak of instant payments](a-preset-for-instant-payments.md): the room for holds follows from genesis; validators' memory, measured with every quota full.
+- [A closed account can be reopened](undoing-a-theft.md): what a stolen key does to accounts can be undone; what the controls cost; a stale roster, and two gaps in audits.
 
 ## The validator
 
@@ -79,6 +83,13 @@ The readers, reviewers and testers in these entries were language models that ha
 - [A start gives way to the voters on its machine](yielding-starts.md): the idle class alone makes their tail worse.
 - [Reading less at a start](smaller-starts.md): packed chunks are free, and sorted changes cost every transfer too much.
 - [What one key can cost a validator](request-quotas.md): each key has a ration of work, which it earns back by being logged.
+- [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.
+- [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.
+- [107: manifests lead past a lost block again](manifests-lead-past-a-lost-block.md): what 537f0ad could fetch in a stall; why one case cannot be mended.
+- [A panel codes each volume, and the rest work out only their own shard](coding-once.md): 320 vouchers of 960, which is certain; a panel of 80 was cheaper, and is kept as a patch.
+- [Old shares are bound into tomes](tomes.md): a thousand in a file, and a start that reads only each one's ends.
+- [One mender decodes a volume for all who have lost a shard of it](menders.md): 9.5 shards for each lost one become 1.4; a lone repair costs the fleet more.
+- [Clients that start together share their old blocks](clients-that-start-together.md): sixty connect in about 20 s, where they had taken minutes.
 
 ## Clients, gateways and tools
 
@@ -134,6 +145,18 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Backups and manifests](backups-and-manifests.md): copy a running folder, and mark it when it is restored; one StatefulSet for each key.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
 - [Protocols 3 and 4 only replay and switch](old-protocols-only-replay.md): clients log only amendments there, and a first start turns older programs away.
+- [`pay` refuses a row that has a second reading](ambiguous-rows.md): one rule replaces the guesses at what a comma means.
+- [A webhook's cursor is its receiver's](a-cursor-is-its-receivers.md): the URL and a secret decide whether it holds, and the machine does not.
+- [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.
+- [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
+- [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
+- [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
+- [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.
+- [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.
+- [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.
+- [Slow work is charged to the processor that causes it](charging-the-sender.md): turns bounded in time, and an allowance of false returns; what is left of 115, 290, 291 and 297.
+- [A rush of callers pays for its own patience](a-rush-of-callers.md): a standby refuses none of its callers, and strangers cannot keep it waiting.
+- [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.
 
 ## Speed
 
@@ -160,27 +183,56 @@ The readers, reviewers and testers in these entries were language models that ha
 - [The table of faults on one machine](faults-on-one-machine.md): a namespace for each machine, rests, and what an overload turns away.
 - [Against CometBFT at four validators](cometbft-at-four.md): it wins with sixty clients on the same cores, which is our pairings; with one client they are level.
 - [Against CometBFT](against-cometbft.md): the same machine and load for both, with every tuning that favours the other.
+- [What the fixes since e0575b3 cost a healthy fleet](what-the-fixes-cost-a-healthy-fleet.md)
 
-## Trust
+## How it is tested
 
 - [The simulator](simulator.md): production's code under one seed, with liars, and a referee that checks every vote.
 - [A liar that searches](searching-liar.md): plots of lies are drawn by reflection, climbed by the wait that they cause, and shrunk.
 - [Expected failures, fresh seeds, and plots for rare rules](expected-failures.md): a missed limit is listed and not loosened, and each change to the protocol meets new seeds.
 - [Models of the rules of agreement](models.md): five small models, checked exhaustively, in which liars sign everything.
 - [Checking real processes from outside](independent-check.md): written from the documents alone, it judges what clients saw against the audited log.
-- [Trying it as a user](trying-it-as-a-user.md): what held and what failed with other inputs than the tests use.
 - [The checks in twenty minutes](ci-in-twenty-minutes.md): stages run side by side, each on cores of its own.
 - [Tests run the protocol that ships](tests-of-the-latest-protocol.md): a shape that names no protocol has the latest, and what failed when it first did.
 - [Whole programs in simulated time](whole-programs-in-simulated-time.md): a dialer and a listener in memory, so that no limit on a wait depends on the machine.
 - [Testing an upgrade from the real previous release](testing-a-real-upgrade.md): built from the repository's history.
 - [The table of faults, simulated](fault-table.md): each kind of failure has a target, and a trial under the cost model.
 - [Liars on real processes](liars-on-real-processes.md): a program of its own wraps an honest core, and is never part of `tidewater`.
-- [A hostile review of the entrances](entrance-review.md): what strangers, liars and corrupt processors could exhaust, and the bound on each.
 - [An hour's load](an-hour.md): some processes are never restarted, so that a leak can show; two heaps did grow, by a few MiB.
 - [Running 4 to 960 validators as processes](test-networks.md): ports are claimed for a folder's life, and processes are found by their arguments.
+
+## Reviews and trials by models that had not written the code
+
+- [Restart orders on real processes](testing-restart-orders.md): a tester found an audit that panicked, a kept receipt that was called lost, and an order that was begun twice.
+- [The positions that an order leaves out](testing-left-out-positions.md): a tester found an audit that skipped a block, and ISO 20022 payments that failed for good.
+- [Trying it as a user](trying-it-as-a-user.md): what held and what failed with other inputs than the tests use.
+- [A hostile review of the entrances](entrance-review.md): what strangers, liars and corrupt processors could exhaust, and the bound on each.
 - [A hostile review of the consensus core](review-of-the-core.md): one lying leader could halt the present core for ever, and no longer can.
 - [Can tolerated liars stop the log?](review-of-progress.md): nine ways to cost time, and why a leader needs one budget for all its heights.
 - [A hostile review of the gateway, the ledger and the client](review-of-the-edge.md): a return of an open hold lost money, and a stream could skip events.
+- [The black-box check under protocol 4](black-box-under-protocol-4.md): 56 of 60 scenarios break no promise.
+- [A test of ambiguous rows, webhooks' cursors and revocation](testing-files-webhooks-and-revocation.md): a token could block its own revocation, and a repeat could revoke another.
+- [Five bugs that have no fix, read a second time](five-bugs-without-a-fix.md): 132, 136, 106, 227 and 133, with the designs that lost.
+- [A test of ISO 20022's identifiers](a-test-of-iso-identifiers.md): five faults mended, and four limits left.
+- [A test of upgrades from real builds](a-test-of-upgrades-from-real-builds.md): nothing lost or paid twice, and five limits.
+- [Testing old blocks that are proved by hashes](testing-old-blocks-by-hashes.md): a false `Order`, a gateway that waited for a pruned block, and blocks below lost ones of protocol 3.
+- [A test of the wait after a gap](a-test-of-the-wait-after-a-gap.md): no halt in about 100 restarts; a client now speaks while it reads old blocks.
+- [Testing imports above the head](testing-imports-above-the-head.md): a pruned second log that was passed over, and sightings of blocks that were given up.
+- [A withdrawn payment could leave a deposit without its sign](testing-revocations-and-signs.md): a test of revocations and deposits, with one fault mended and two limits left.
+- [An adopter's four bugs](an-adopters-four-bugs.md): a package that did not start, an export without amendments, a false alarm, and help.
+- [A revoked token could still revoke others](revocations-under-faults.md): a test of revocations, limited tokens and suspensions' events, with five faults mended.
+- [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,800 seeds or on real processes; a thief can still close accounts for good.
+- [Pages, shares and old payments under faults](instant-under-faults.md): one verdict each for 134,039 payments; gaps in `bench`, in gathered `pay` calls and in the index of old payments.
+- [Credit and excused fences under faults](pressure-under-faults.md): a burst that credit slowed, and two ways in which a distant member and liars broke the bound.
+- [A client's sources under faults](following-under-faults.md): liars could earn rests of 32 s, and polls could pause honest validators; receipts held.
+- [Catching up under faults](catching-up-under-faults.md): no wrong answer; waiters for the budget take turns and hold up nothing live; liars cannot repeat restorations.
+- [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
+- [Tomes and menders under faults](coded-history-under-faults.md): four ways to claim a share that was gone, a binding that could fill the disk, and slow repairs on a full machine.
+- [A test of reopening and of commas](testing-reopening-and-commas.md): two holes in the rule for commas, and a stolen token can no longer fill the list of revocations.
+- [Unchecked returns, as a tester met them](testing-unchecked-returns.md): one false return was charged for each reader, and the commands dropped the mark; keys and memos are as before.
+- [Returning validators and resting writers, as a tester met them](testing-returns.md): a mixed fleet and its switch held; a short replay never gives way, and a cure that was not taken.
+- [Slow seals, as a tester met them](testing-slow-seals.md): a needed validator voted late, and a quiet processor waits over 1.5 s in some overloads.
+- [The last fixes, as a tester met them](testing-the-last-fixes.md): a checkpoint that was cut within a chunk; shared old blocks held.
 
 ## Superseded, and history
 
@@ -201,55 +253,3 @@ The readers, reviewers and testers in these entries were language models that ha
 - [The index of keys](key-index.md): pages of records in memory, and Pebble on disk.
 - [A hostile review of the protocol](protocol-review.md): five readings of the first core: many stalls, and no fork.
 - [Switching the protocol's version](upgrades.md): an amendment switched it, and a program that was too old was shown the proof. It was taken out.
-
-## Later decisions and tests
-
-- [The black-box check under protocol 4](black-box-under-protocol-4.md): 56 of 60 scenarios break no promise.
-- [`pay` refuses a row that has a second reading](ambiguous-rows.md): one rule replaces the guesses at what a comma means.
-- [A webhook's cursor is its receiver's](a-cursor-is-its-receivers.md): the URL and a secret decide whether it holds, and the machine does not.
-- [A token's revocation has a position in the log](revocations-in-the-log.md): an entry names the token, and the next generation puts it in force.
-- [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.
-- [A test of ambiguous rows, webhooks' cursors and revocation](testing-files-webhooks-and-revocation.md): a token could block its own revocation, and a repeat could revoke another.
-- [What the fixes since e0575b3 cost a healthy fleet](what-the-fixes-cost-a-healthy-fleet.md)
-- [Five bugs that have no fix, read a second time](five-bugs-without-a-fix.md): 132, 136, 106, 227 and 133, with the designs that lost.
-- [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.
-- [A test of ISO 20022's identifiers](a-test-of-iso-identifiers.md): five faults mended, and four limits left.
-- [A test of upgrades from real builds](a-test-of-upgrades-from-real-builds.md): nothing lost or paid twice, and five limits.
-- [Testing old blocks that are proved by hashes](testing-old-blocks-by-hashes.md): a false `Order`, a gateway that waited for a pruned block, and blocks below lost ones of protocol 3.
-- [A test of the wait after a gap](a-test-of-the-wait-after-a-gap.md): no halt in about 100 restarts; a client now speaks while it reads old blocks.
-- [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.
-- [Testing imports above the head](testing-imports-above-the-head.md): a pruned second log that was passed over, and sightings of blocks that were given up.
-- [A withdrawn payment could leave a deposit without its sign](testing-revocations-and-signs.md): a test of revocations and deposits, with one fault mended and two limits left.
-- [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
-- [107: manifests lead past a lost block again](manifests-lead-past-a-lost-block.md): what 537f0ad could fetch in a stall; why one case cannot be mended.
-- [Bug 114: a gateway that skipped a revocation's block](revocations-in-the-tip.md): the tip sums up the list, and a client is learning until it has that.
-- [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
-- [The log limits a theft, lets the authority clean up, and closes accounts](limits-permits-and-closures.md): daily limits, permits, a closed account as a balance of −1, and a bound on all holds.
-- [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
-- [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.
-- [A panel codes each volume, and the rest work out only their own shard](coding-once.md): 320 vouchers of 960, which is certain; a panel of 80 was cheaper, and is kept as a patch.
-- [Old shares are bound into tomes](tomes.md): a thousand in a file, and a start that reads only each one's ends.
-- [One mender decodes a volume for all who have lost a shard of it](menders.md): 9.5 shards for each lost one become 1.4; a lone repair costs the fleet more.
-- [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.
-- [An adopter's four bugs](an-adopters-four-bugs.md): a package that did not start, an export without amendments, a false alarm, and help.
-- [A revoked token could still revoke others](revocations-under-faults.md): a test of revocations, limited tokens and suspensions' events, with five faults mended.
-- [Limits, permits and closures under faults](controls-under-faults.md): no wrong answer in 1,800 seeds or on real processes; a thief can still close accounts for good.
-- [Pages, shares and old payments under faults](instant-under-faults.md): one verdict each for 134,039 payments; gaps in `bench`, in gathered `pay` calls and in the index of old payments.
-- [Credit and excused fences under faults](pressure-under-faults.md): a burst that credit slowed, and two ways in which a distant member and liars broke the bound.
-- [A client's sources under faults](following-under-faults.md): liars could earn rests of 32 s, and polls could pause honest validators; receipts held.
-- [Catching up under faults](catching-up-under-faults.md): no wrong answer; waiters for the budget take turns and hold up nothing live; liars cannot repeat restorations.
-- [A gateway's bad day under faults](a-gateways-bad-day-under-faults.md): no wrong answer across failovers; four ways in which a caller gave up too early.
-- [Tomes and menders under faults](coded-history-under-faults.md): four ways to claim a share that was gone, a binding that could fill the disk, and slow repairs on a full machine.
-- [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.
-- [Slow work is charged to the processor that causes it](charging-the-sender.md): turns bounded in time, and an allowance of false returns; what is left of 115, 290, 291 and 297.
-- [A rush of callers pays for its own patience](a-rush-of-callers.md): a standby refuses none of its callers, and strangers cannot keep it waiting.
-- [A preset for a peak of instant payments](a-preset-for-instant-payments.md): the room for holds follows from genesis; validators' memory, measured with every quota full.
-- [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.
-- [A closed account can be reopened](undoing-a-theft.md): what a stolen key does to accounts can be undone; what the controls cost; a stale roster, and two gaps in audits.
-- [What a writer waits for](what-a-writer-waits-for.md): leaders report certificates, so a resend needs no seal; fewer copies in an overload; 122 with the real writer.
-- [A test of reopening and of commas](testing-reopening-and-commas.md): two holes in the rule for commas, and a stolen token can no longer fill the list of revocations.
-- [Unchecked returns, as a tester met them](testing-unchecked-returns.md): one false return was charged for each reader, and the commands dropped the mark; keys and memos are as before.
-- [Clients that start together share their old blocks](clients-that-start-together.md): sixty connect in about 20 s, where they had taken minutes.
-- [Returning validators and resting writers, as a tester met them](testing-returns.md): a mixed fleet and its switch held; a short replay never gives way, and a cure that was not taken.
-- [Slow seals, as a tester met them](testing-slow-seals.md): a needed validator voted late, and a quiet processor waits over 1.5 s in some overloads.
-- [The last fixes, as a tester met them](testing-the-last-fixes.md): a checkpoint that was cut within a chunk; shared old blocks held.
