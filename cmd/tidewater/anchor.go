@@ -30,9 +30,11 @@ type anchorCommand struct {
 	From    string `placeholder:"FILE" help:"An anchor or a receipt that you trust, such as your own gateway's /v1/anchor."`
 	// Headers lets every old receipt and export verify offline. It is off since the validator must read its whole log for it.
 	// Turn it on once validators have been replaced, if you verify older records. See journal/trust-period.md.
-	Headers bool   `help:"With --status, also save the hashes of the headers that former fleets have sealed, so that their receipts and exports verify."`
-	Vouch   bool   `help:"Date the roster of --from now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
-	Out     string `placeholder:"FILE" help:"Where to write it (default: the path of genesis and \".anchor\")."`
+	Headers bool `help:"With --status, also save the hashes of the headers that former fleets have sealed, so that their receipts and exports verify."`
+	// Vouch starts a network that has stood still for longer than its trust period. It is off since a roster that has in fact been replaced
+	// would be believed again. Turn it on only when the operators agree that no validator has run since. See journal/trust-period.md.
+	Vouch bool   `help:"Date the roster of --from now, on your own word that it has not been replaced. This is for a network in which no validator runs."`
+	Out   string `placeholder:"FILE" help:"Where to write it (default: the path of genesis and \".anchor\")."`
 }
 
 func (c *anchorCommand) Run(ctx context.Context, out *output) error {

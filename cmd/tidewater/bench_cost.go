@@ -32,9 +32,10 @@ type benchCostCommand struct {
 	Dir     devnet.Dir    `help:"A running network's folder. Without one, it starts 12 validators with 150 million accounts, in 20 GB."`
 	Round   time.Duration `default:"250ms" help:"The round of the network that it starts. 250ms needs six cores, and twice as long needs half."`
 	Periods int           `default:"2" help:"How often to send at the low rate and then at the high one, for 56 rounds each."`
-	Holds   bool          `help:"Measure a hold with its acceptance, and not a transfer."`
-	Terms   bool          `help:"Give every payment a deadline and a reference."`
-	Audit   bool          `help:"Compare every answer with a replay of the log."`
+	// Holds and Terms are off for the reason that they are in bench.go, which says when to turn them on.
+	Holds bool `help:"Measure a hold with its acceptance, and not a transfer."`
+	Terms bool `help:"Give every payment a deadline and a reference."`
+	Audit bool `help:"Compare every answer with a replay of the log."`
 }
 
 func (c *benchCostCommand) Validate() error {

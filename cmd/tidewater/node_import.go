@@ -20,7 +20,9 @@ type nodeImportCommand struct {
 	Sources []string `arg:"" name:"source" type:"path" help:"Another validator's data_dir, or a file that audit --raw wrote. Name together all folders that have shares."`
 	First   uint64   `default:"1" placeholder:"HEIGHT" help:"Take no block below this one."`
 	Last    uint64   `placeholder:"HEIGHT" help:"Take no block above this one."`
-	Trust   bool     `name:"trust-sources" help:"Take blocks of protocols before 6 on their seals, where a lost block leaves no hash that leads to them. Only for sources that you know to be of this log."`
+	// Trust saves the old blocks below a lost one, which no hash proves. It is off since a seal may be of a second log, or of stolen keys.
+	// Turn it on only if an import leaves such a hole, and you know the sources to be of this log. See journal/testing-old-blocks-by-hashes.md.
+	Trust bool `name:"trust-sources" help:"Take blocks of protocols before 6 on their seals, where a lost block leaves no hash that leads to them. Only for sources that you know to be of this log."`
 }
 
 func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
