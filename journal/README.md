@@ -145,7 +145,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Backups and manifests](backups-and-manifests.md): copy a running folder, and mark it when it is restored; one StatefulSet for each key.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
 - [Protocols 3 and 4 only replay and switch](old-protocols-only-replay.md): clients log only amendments there, and a first start turns older programs away.
-- [`pay` refuses a row that has a second reading](ambiguous-rows.md): one rule replaces the guesses at what a comma means.
+- [`pay` judges a comma by the amount's neighbour alone](one-rule-for-commas.md): one rule with a proof replaces the lists of what looks like money.
 - [A webhook's cursor is its receiver's](a-cursor-is-its-receivers.md): the URL and a secret decide whether it holds, and the machine does not.
 - [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.
 - [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
@@ -236,6 +236,7 @@ The readers, reviewers and testers in these entries were language models that ha
 
 ## Superseded, and history
 
+- [`pay` refuses a row that has a second reading](ambiguous-rows.md): lists of currencies and identifiers told money from references.
 - [Past runs](past-runs.md): what each series on many machines showed, and which commit has its files.
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
 - [A second reading of the tests that have changed since 537f0ad](second-reading-of-changed-tests.md): what is less strict, and what was restored.

@@ -1,6 +1,6 @@
 # `pay` refuses a row that has a second reading
 
-Date: 2027-01-09. Commit: 537f0ad. Status: current.
+Date: 2027-01-09. Commit: 537f0ad. Status: superseded by [one rule for commas](one-rule-for-commas.md).
 
 **Problem.** [Five rounds of patches](bugs/bug-230-pay-misread-faulty-tables.md) guessed which two cells were one number, by four regular expressions and a list of currencies.
 `12,50 net pay` and `250000,101` still paid their first part. A model that studied the open bugs found that the advised cure was unsafe too: under `key,from,to,reference,amount`, the row `1,0:1,1:2,12,50` paid 50.

@@ -23,7 +23,10 @@ type payCommand struct {
 	File         string   `arg:"" help:"A pain.001, or a CSV with the columns key, from, to, amount (in minor units) and optionally reference. It is safe to pay again."`
 	Results      string   `placeholder:"FILE" help:"Where to write each row's result (default: beside the file, with .results.csv added to its name)."`
 	IgnoreColumn []string `placeholder:"NAME" help:"Columns of the CSV that are no part of its payments."`
-	Batch        int      `placeholder:"N" help:"The most rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
+	// This takes references such as 100234 beside an amount without quotes. It is off since a person may leave out a cell, and 12,50 would
+	// then pay 12. Turn it on for a file that a program wrote. See journal/one-rule-for-commas.md.
+	FullRows bool `help:"Say that every row of the CSV has all its cells, as when a program wrote it. A number may then stand beside the amount."`
+	Batch    int  `placeholder:"N" help:"The most rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
 	gatewayFlags
 
 	reached *api.Caller
@@ -84,7 +87,7 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 		return nil, errors.New("it is a workbook or an archive; save the sheet as CSV UTF-8")
 	}
 	if !bytes.HasPrefix(bytes.TrimLeft(text, "\ufeff\xff\x00 \t\r\n"), []byte("<")) {
-		return payfile.ReadCSV(text, c.IgnoreColumn, c.Batch)
+		return payfile.ReadCSV(text, payfile.Layout{Ignored: c.IgnoreColumn, FullRows: c.FullRows}, c.Batch)
 	}
 	caller, err := c.gateway(0, true)
 	if err != nil {

@@ -39,9 +39,6 @@ func (t *Table) checkShape(cells []string) error {
 	if len(cells) < t.width && slices.ContainsFunc(cells, t.hidesCells) {
 		return t.At(errors.New(`two stray " would make several cells into one; remove them`))
 	}
-	if len(cells) < t.width && slices.ContainsFunc(t.heading[:slices.Max(t.columns[:t.required])], isEmpty) {
-		return t.At(fmt.Errorf("%d fields, not %d, under a heading that has a gap; close that, or give the row all its cells", len(cells), t.width))
-	}
 	if t.mayBeCut(cells) {
 		t.cut = t.At(errors.New("the file ends inside this row, so it may be cut off; if it is whole, add a line break at its end"))
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 )
 
-func amountsOf(text string) (amounts []int64, _ error) {
-	file, err := payfile.ReadCSV([]byte(text), []string{"note"}, 0)
+func amountsOf(text string) ([]int64, error) { return amountsIn(text, false) }
+
+func amountsIn(text string, fullRows bool) (amounts []int64, _ error) {
+	file, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"note", "unit"}, FullRows: fullRows}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -21,51 +23,78 @@ func amountsOf(text string) (amounts []int64, _ error) {
 	return amounts, nil
 }
 
-// drawTable has columns in any order, cells in quotes, and rows that leave out their last empty cells.
-func drawTable(r *rand.Rand) string {
+// drawn is a heading and a row, and the amount that its writer means.
+type drawn struct {
+	heading, row string
+	amount       int64
+	full         bool // it leaves out no cell
+	shifted      bool // it leaves out one that is not at its end
+}
+
+// drawRow has columns in any order, and cells in quotes. It may leave out its last empty cells, and one more anywhere.
+func drawRow(r *rand.Rand) drawn {
 	pick := func(texts ...string) string { return texts[r.IntN(len(texts))] }
-	heading := []string{"key", "from", "to", "amount", "reference", "note"}[:4+r.IntN(3)]
-	if r.IntN(3) > 0 {
+	heading := []string{"key", "from", "to", "amount", "reference", "note", "unit"}[:4+r.IntN(4)]
+	if r.IntN(4) > 0 {
 		r.Shuffle(len(heading), func(i, j int) { heading[i], heading[j] = heading[j], heading[i] })
 	}
-	text := strings.Join(heading, ",") + "\n"
-	for row := range 1 + r.IntN(3) {
-		free := func() string {
-			return pick("", "", "", "INV-1001", "invoice 17", "Bonus of 1200", "7", "101", "100234", "20270109", "2027-03 rent", `"Wages, 2"`)
+	d := drawn{heading: strings.Join(heading, ",") + "\n", amount: []int64{5, 95, 1250, 12027, 12345678}[r.IntN(5)]}
+	cells := map[string]string{
+		"key": pick("1", "701", "12345678-0000-4000-8000-000000000001"), "from": pick("0:1", "0:123", "XT10000000000000007"),
+		"to": pick("1:2", "1:2345"), "amount": fmt.Sprint(d.amount),
+	}
+	var row []string
+	quoteOneIn := []int{1, 3, 1000}[r.IntN(3)]
+	for _, name := range heading {
+		cell, required := cells[name]
+		if !required {
+			cell = pick("", "", "", "", "Rent", "INV-1001", "invoice 17", "7", "101", "100234", "2027-03 rent", "0:5", "Wages, 2", `5"7`, "1,200")
 		}
-		cells := map[string]string{
-			"key": fmt.Sprint(pick("", "70", "4711"), row+1), "from": pick("0:1", "0:123"), "to": pick("1:2", "1:2345"),
-			"amount": pick("5", "95", "1250", "250000", "12345678"), "reference": free(), "note": free(),
+		if strings.ContainsAny(cell, `",`) || cell != "" && r.IntN(quoteOneIn) == 0 {
+			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
 		}
-		var line []string
-		for _, name := range heading {
-			if line = append(line, cells[name]); r.IntN(8) == 0 && !strings.Contains(cells[name], `"`) {
-				line[len(line)-1] = `"` + cells[name] + `"`
+		row = append(row, cell)
+	}
+	for r.IntN(4) > 0 && row[len(row)-1] == "" {
+		row = row[:len(row)-1]
+	}
+	if gap := r.IntN(len(row)); row[gap] == "" && !slices.Contains(row, "0:5") && !slices.Contains(row, `"0:5"`) {
+		row, d.shifted = slices.Delete(row, gap, gap+1), true
+	}
+	d.row, d.full = strings.Join(row, ",")+"\n", len(row) == len(heading)
+	return d
+}
+
+// checkCommas inserts one at every byte, whether or not the table is taken without it. It reports whether that is.
+func checkCommas(t *testing.T, d drawn) (taken bool) {
+	text, from := d.heading+d.row, 0
+	if d.shifted {
+		from = len(d.heading)
+	}
+	for at := from; at <= len(text); at++ {
+		slipped := text[:at] + "," + text[at:]
+		for _, fullRows := range slices.Compact([]bool{false, d.full}) {
+			if got, err := amountsIn(slipped, fullRows); err == nil && !slices.Equal(got, []int64{d.amount}) {
+				t.Fatalf("%q pays %v and not %d; with full rows: %v", slipped, got, d.amount, fullRows)
 			}
 		}
-		if text += strings.Join(line, ","); r.IntN(2) == 0 {
-			text = strings.TrimRight(text, ",")
-		}
-		text += "\n"
 	}
-	return text
+	if got, err := amountsIn(text, true); (err == nil) != d.full || d.full && got[0] != d.amount {
+		t.Fatalf("with full rows, %q gives %v, %v", text, got, err)
+	}
+	got, err := amountsOf(text)
+	if err == nil && got[0] != d.amount {
+		t.Fatalf("%q pays %v and not %d", text, got, d.amount)
+	}
+	return err == nil
 }
 
 func TestNoInsertedCommaChangesAPaidAmount(t *testing.T) {
-	const tables = 1200
+	const tables = 400
 	r, taken := rand.New(rand.NewPCG(2, 30)), 0
 	for range tables {
-		text := drawTable(r)
-		want, err := amountsOf(text)
-		if err != nil {
-			continue
-		}
-		taken++
-		for at := range len(text) + 1 {
-			slipped := text[:at] + "," + text[at:]
-			if got, err := amountsOf(slipped); err == nil && !slices.Equal(got, want) {
-				t.Fatalf("%q pays %v, and %q pays %v", text, want, slipped, got)
-			}
+		if checkCommas(t, drawRow(r)) {
+			taken++
 		}
 	}
 	if taken < tables/2 {
@@ -73,57 +102,62 @@ func TestNoInsertedCommaChangesAPaidAmount(t *testing.T) {
 	}
 }
 
+func FuzzInsertedCommas(f *testing.F) {
+	f.Add(uint64(1))
+	f.Fuzz(func(t *testing.T, seed uint64) { checkCommas(t, drawRow(rand.New(rand.NewPCG(seed, 0)))) })
+}
+
 func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
-	for _, reference := range []string{
-		"", "INV-1001", "invoice 17", "2027-03 rent", "2027-01-09", "2027/114", "RF18539007547034",
-		"12ab34cd-0000-4000-8000-000000000001", `"Wages, 2"`, "#101", "=bonus", "=SUM(A1)", "Q1", "PO 17",
-		"12CAD456-0000-4000-8000-000000000001", "２０２７年1月",
-		"65a1f0c2e4b0a1b2c3d4e5f6", "01ARZ3NDEKTSV4RRFFQ69G5FAV",
-	} {
-		for _, layout := range []string{
-			"key,from,to,amount,reference\n1,0:1,1:2,950,%s\n", "key,from,to,amount,reference\n1,0:1,1:2,950,%s\n2,0:1,1:2,5\n",
-			"key,from,to,reference,amount\n1,0:1,1:2,%s,950\n", "from,to,key,amount,reference,note\n0:1,1:2,1,950,%s,Ada\n",
-		} {
-			if got, err := amountsOf(fmt.Sprintf(layout, reference)); err != nil || got[0] != 950 {
-				t.Errorf("%q gives %v, %v", fmt.Sprintf(layout, reference), got, err)
-			}
-		}
+	after := []string{
+		"key,from,to,amount,reference\n1,0:1,1:2,950,%s\n", "key,from,to,amount,reference\n1,0:1,1:2,950,%s\n2,0:1,1:2,5\n",
+		"from,to,key,amount,reference,note\n0:1,1:2,1,950,%s,Ada\n",
 	}
-	for _, text := range []string{
-		"key,from,to,amount,reference\n1,0:1,1:2,950,100234\n2,0:1,1:2,5,Rent\n3,0:1,1:2,5,100235\n",
-		"key,from,to,reference,amount\n1,0:1,1:2,1001,9500\n", "key,amount,from,to,reference\n1,950,0:1,1:2,5\n", "key,amount,from,to\n1,950,0:1,1:2\n",
-		"key,from,to,reference,amount,note\n1,0:1,1:2,Invoice 1,950,paid\n2,0:1,1:2,\"Bonus of 1,200\",120000\n",
+	before := []string{"key,from,to,reference,amount\n1,0:1,1:2,%s,950\n"}
+	apart := []string{
+		"key,amount,from,to,reference\n1,950,0:1,1:2,%s\n", "reference,from,to,key,amount\n%s,0:1,1:2,1,950\n", "key;from;to;amount;reference\n1;0:1;1:2;950;%s\n",
+	}
+	for _, c := range []struct{ layouts, references []string }{
+		{slices.Concat(after, before, apart), []string{
+			"", "Rent", `"Wages, 2"`, `"2027-03"`, "=bonus", "=SUM(A1)", "12ab34cd-0000-4000-8000-000000000001", "12CAD456-0000-4000-8000-000000000001",
+		}},
+		{after, []string{"INV-1001", "invoice 17", "RF18539007547034", "#101", "Q1", "PO 17"}},
+		{before, []string{"2027-03 rent", "13th month", "-bonus"}},
+		{apart, []string{"50", "100234", "2027-03"}},
 	} {
-		if got, err := amountsOf(text); err != nil || got[0] != 950 && got[0] != 9500 {
-			t.Errorf("%q gives %v, %v", text, got, err)
+		for _, layout := range c.layouts {
+			for _, reference := range c.references {
+				if got, err := amountsOf(fmt.Sprintf(layout, reference)); err != nil || got[0] != 950 {
+					t.Errorf("%q gives %v, %v", fmt.Sprintf(layout, reference), got, err)
+				}
+			}
 		}
 	}
 }
 
-func TestAnAmbiguousRowIsRefusedUntilItHasQuotesOrSemicolons(t *testing.T) {
-	var cases [][2]string
-	for _, reference := range []string{
-		"01/2027", "09.01.2027", "13th month salary", "10% bonus", "1001A", "12/31/2027", "31-01-27 rent", "09JAN2027", "09JAN-2027",
-	} {
-		cases = append(cases, [2]string{"key,from,to,amount,reference", "1,0:1,1:2,<12>," + reference})
+func TestAnAmbiguousRowIsRefusedWithCuresThatWork(t *testing.T) {
+	cases := map[string]bool{ // whether quotes are a cure
+		"key,amount,reference,from,to\n1,<12>,50,0:1,1:2": false, "key,from,to,reference,amount,note\n1,0:1,1:2,Fee,<12>,120000": false,
+		"key,amount,reference,from,to\n1,<12>,50 net,0:1,1:2": true, "from,to,amount,key,note\n0:1,1:2,<12>,500,7": true,
 	}
-	for _, c := range append(cases, [][2]string{
-		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,50 net pay"}, {"key,from,to,amount,reference", "1,0:1,1:2,<12>,101"},
-		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,100234"}, {"key,from,to,reference,amount", "1,0:1,1:2,50,<12>"},
-		{"key,from,to,reference,amount", "1,0:1,1:2,€ 1.200,<12>"}, {"key,amount,reference,from,to", "1,<12>,50,0:1,1:2"},
-		{"key,from,to,reference,amount,note", "1,0:1,1:2,Fee of 1,<12>,120000"},
-		{"key,from,to,amount,reference", "1,0:1,1:2,<12>,7-11"}, {"key,from,to,amount,reference", "1,0:1,1:2,<12>,-bonus"},
-		{"key,from,to,reference,amount", "1,0:1,1:2,EUR 50,<12>"}, {"key,from,to,reference,amount", "1,0:1,1:2,kr.50,<12>"},
-		{"key,from,to,reference,amount", "1,0:1,1:2,R$ 50,<12>"}, {"key,from,to,reference,amount", "1,0:1,1:2,-50,<12>"},
-	}...) {
-		with := func(left, right string) string {
-			return strings.NewReplacer("<", left, ">", right).Replace(c[0] + "\n" + c[1] + "\n")
+	for _, reference := range []string{
+		"01/2027", "09.01.2027", "13th month salary", "10% bonus", "1001A", "09JAN2027", "50 net pay", "101", "2345", "100234", `"100234"`, "7-11", "-bonus",
+		"2027-03", "2027-03 rent", "2027/114", "２０２７年1月", "65a1f0c2e4b0a1b2c3d4e5f6", "01ARZ3NDEKTSV4RRFFQ69G5FAV",
+	} {
+		cases["key,from,to,amount,reference\n1,0:1,1:2,<12>,"+reference+"\n2,0:1,1:2,<12>,"+reference] = true
+	}
+	for _, reference := range []string{"50", "1001", "€ 1.200", "EUR 50", "kr.50", "R$ 50", "-50", "invoice 17", "R 12", "EUR-12", "12\u200f"} {
+		cases["key,from,to,reference,amount\n1,0:1,1:2,"+reference+",<12>"] = true
+	}
+	for text, quotesCure := range cases {
+		plain, quoted := strings.NewReplacer("<", "", ">", "").Replace(text+"\n"), strings.NewReplacer("<", `"`, ">", `"`).Replace(text+"\n")
+		if _, err := amountsOf(plain); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") || strings.Contains(err.Error(), "in quotes") != quotesCure {
+			t.Errorf("%q gives %v", plain, err)
 		}
-		if _, err := amountsOf(with("", "")); err == nil || !strings.HasPrefix(err.Error(), "line 2: ") || !strings.Contains(err.Error(), "in quotes") {
-			t.Errorf("%q gives %v", c, err)
+		if got, err := amountsOf(quoted); (err == nil) != quotesCure || quotesCure && got[0] != 12 {
+			t.Errorf("%q gives %v, %v", quoted, got, err)
 		}
-		for _, cured := range []string{with(`"`, `"`), strings.ReplaceAll(with("", ""), ",", ";")} {
-			if got, err := amountsOf(cured); err != nil || got[0] != 12 {
+		for cured, fullRows := range map[string]bool{plain: true, strings.ReplaceAll(plain, ",", ";"): false} {
+			if got, err := amountsIn(cured, fullRows); err != nil || got[0] != 12 {
 				t.Errorf("%q gives %v, %v", cured, got, err)
 			}
 		}

@@ -30,18 +30,34 @@ const usualBatch = 4096
 
 var columns = []string{"key", "from", "to", "amount", "reference"}
 
-// ReadCSV reads and checks a whole table, but for some columns. A request will have up to batch rows, unless that is zero.
-func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
-	names := slices.Concat(columns, ignored)
-	table, err := sheet.NewStrict(text, names, len(columns)-1)
+// The indexes of those.
+const (
+	keyColumn = iota
+	fromColumn
+	toColumn
+	amountColumn
+	referenceColumn
+)
+
+// Layout is what a user says of a CSV.
+type Layout struct {
+	// Ignored names the columns that are no part of the payments.
+	Ignored []string
+	// FullRows says that no row leaves out a cell. A comma too many then always shows in a row's width.
+	FullRows bool
+}
+
+// ReadCSV reads and checks a whole table. A request will have up to batch rows, unless that is zero.
+func ReadCSV(text []byte, layout Layout, batch int) (*File, error) {
+	names := slices.Concat(columns, layout.Ignored)
+	table, err := sheet.NewStrict(text, names, referenceColumn)
 	if err != nil {
 		return nil, err
 	}
-	withReference := !slices.ContainsFunc(ignored, func(name string) bool { return strings.EqualFold(name, "reference") })
+	withReference := !slices.ContainsFunc(layout.Ignored, func(name string) bool { return strings.EqualFold(name, "reference") })
 	expected := min(bytes.Count(text, []byte("\n")), len(text)/len("1,0:0,1:0,1"), MaxRows)
 	f, lines := &File{Rows: make([]Row, 0, expected), batch: cmp.Or(batch, usualBatch)}, make(map[ledger.Key]int, expected)
 	var found faults
-	var commas commaCheck
 	for !found.full() {
 		cells, err := table.Next()
 		if errors.Is(err, io.EOF) {
@@ -55,12 +71,12 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 			return nil, append(found, err).err()
 		}
 		if !withReference {
-			cells[len(columns)-1] = ""
+			cells[referenceColumn] = ""
 		}
 		row, err := parseRow(cells)
 		if row.Line = table.Line(); err == nil {
 			f.Rows = append(f.Rows, row)
-			if err = cmp.Or(commas.check(table), row.checkAccounts(&f.Rows[0])); lines[row.Key] != 0 {
+			if err = cmp.Or(layout.checkCommas(table), row.checkAccounts(&f.Rows[0])); lines[row.Key] != 0 {
 				err = fmt.Errorf("line %d has the key %s too, so only one would be paid; give each row its own", lines[row.Key], row.Key)
 			}
 			lines[row.Key] = row.Line
@@ -68,9 +84,6 @@ func ReadCSV(text []byte, ignored []string, batch int) (*File, error) {
 		if err != nil {
 			found = append(found, table.At(err))
 		}
-	}
-	if err := commas.verdict(); err != nil && len(found) == 0 { // it has not seen the faulty rows
-		found = append(found, err)
 	}
 	if len(found) > 0 || len(f.Rows) == 0 {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
@@ -98,15 +111,15 @@ func leastWelcome(rows []Row) (row int) {
 }
 
 func parseRow(cells []string) (Row, error) {
-	key, err1 := ledger.ParseKey(cells[0])
-	from, err2 := iso20022.ParseCell(cells[1])
-	to, err3 := iso20022.ParseCell(cells[2])
+	key, err1 := ledger.ParseKey(cells[keyColumn])
+	from, err2 := iso20022.ParseCell(cells[fromColumn])
+	to, err3 := iso20022.ParseCell(cells[toColumn])
 	// Nothing but digits is taken: 12.00 and 1,200 may each mean two amounts.
-	amount, err4 := strconv.ParseUint(cells[3], 10, 63)
+	amount, err4 := strconv.ParseUint(cells[amountColumn], 10, 63)
 	if err4 != nil || amount == 0 {
-		err4 = fmt.Errorf("amount %.40q is not a whole number of minor units from 1 to 2^63-1; write only digits, as in 1250 for 12.50", cells[3])
+		err4 = fmt.Errorf("amount %.40q is not a whole number of minor units from 1 to 2^63-1; write only digits, as in 1250 for 12.50", cells[amountColumn])
 	}
-	row := Row{Key: key, From: from, To: to, Amount: int64(amount), Reference: cells[4]}
+	row := Row{Key: key, From: from, To: to, Amount: int64(amount), Reference: cells[referenceColumn]}
 	return row, cmp.Or(err1, err2, err3, err4, checkReference(row.Reference))
 }
 

@@ -45,7 +45,7 @@ func TestAKeyThatAHorizonRefusesIsInTheFirstRequest(t *testing.T) {
 	const past, future = "01000000-0000-7000-8000-000000000001", "07000000-0000-7000-8000-000000000001"
 	for _, keys := range [][]string{{past, "77"}, {past, "77", future}} {
 		text, refused := "key,from,to,amount\n"+strings.Join(keys, ",0:1,1:1,5\n")+",0:1,1:1,5\n", keys[len(keys)-1]
-		file, err := payfile.ReadCSV([]byte(text), nil, 1)
+		file, err := payfile.ReadCSV([]byte(text), payfile.Layout{}, 1)
 		must(t, err)
 		err = payThrough(t, file, func(w http.ResponseWriter, r *http.Request) {
 			if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), refused) {
@@ -78,7 +78,7 @@ func TestResultsNameNoAccountThatIsOnlyTheDirectorys(t *testing.T) {
 }
 
 func TestForgottenRowsDoNotReplaceEarlierResults(t *testing.T) {
-	file, err := payfile.ReadCSV([]byte(clean), nil, 0)
+	file, err := payfile.ReadCSV([]byte(clean), payfile.Layout{}, 0)
 	must(t, err)
 	name := filepath.Join(t.TempDir(), "results.csv")
 	for _, c := range [][2]api.Status{{api.Pending, api.Pending}, {api.Committed, api.Committed}, {api.Forgotten, api.Committed}} {

@@ -33,7 +33,7 @@ func TestACSVIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"March payroll,,,,\n\n" + clean + ",,,,\n", strings.TrimSuffix(clean, ",\n") + "\n", strings.TrimSuffix(clean, "\n"),
 		"Name, Amount ,Reference,TO,From,Key,\nAda,\"1250\", =Jörg ,1:2,xt10 0000 0000 0000 007,1,\nBen,5,,1:3,0:8,2,",
 	} {
-		file, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0)
+		file, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"name"}}, 0)
 		must(t, err)
 		rows := strings.Split(string(file.Results()), "\n")
 		if len(rows) != 4 || rows[1][1:] != `,1,0:7,1:2,1250,unsent,,,"'=Jörg"` || rows[2][1:] != `,2,0:8,1:3,5,unsent,,,""` {
@@ -53,7 +53,7 @@ func TestAFaultyCSVIsRefusedByLine(t *testing.T) {
 		{"key,", "9,0:1,1:1,5\nkey,", "line 1: the heading"}, {clean, "", "no rows"},
 		{",5,", ",5,000,", "line 3: 6 fields"}, {",5,\n", ",5", "line 3: the file ends inside"},
 	} {
-		if _, err := payfile.ReadCSV([]byte(strings.Replace(clean, c[0], c[1], 1)), nil, 0); err == nil || !strings.Contains(err.Error(), c[2]) {
+		if _, err := payfile.ReadCSV([]byte(strings.Replace(clean, c[0], c[1], 1)), payfile.Layout{}, 0); err == nil || !strings.Contains(err.Error(), c[2]) {
 			t.Errorf("%q gives %v, and not %q", c[1], err, c[2])
 		}
 	}
@@ -73,14 +73,14 @@ func TestATableThatMayBeMisreadIsRefused(t *testing.T) {
 		five + "2,0:1,1:3,1,200.00\n1,0:1,1:2,950\n":                    `line 2: "1,200.00" may be one number`,
 		"key,from,to,amount,name\n1,0:1,1:2,9\n2,0:1,1:3,12,50 €\n":     `line 3: "12,50 €" may be one number`,
 		"key,from,to,amount,reference,name\n2,0:1,1:3,1,200\n":          `line 2: "1,200" may be one number`,
-		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 3: "9,1" may be one number`,
+		"from,to,amount,key,name\n0:1,1:2,9,999\n0:1,1:3,9,1,000\n":     `line 2: "9,999" may be one number`,
 		five + "1,0:1,1:2,950\n2,0:1,1:3,1,Wages\n3,0:1,1:3,1,203017\n": `line 4: "1,203017" may be one number`,
 
 		five + "1,0:1\u00a0,1:2\u00a0,5,\"\n2,0:1\u00a0,1:3\u00a0,5,\"\n":                     `line 2: a "`,
 		five + "1,0:1,1:2,5,\"\n2,XT10\u202f000000000000007,XT10\u202f000000000000008,5,\"\n": `line 2: a "`,
 		"key,from,to,name,unit,amount,reference\n1,0:1,1:2,\",\",950,12345\n":                 `line 2: two stray "`,
 	} {
-		if _, err := payfile.ReadCSV([]byte(text), []string{"name", "unit"}, 0); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
+		if _, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"name", "unit"}}, 0); (err == nil) != (want == "") || err != nil && !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q gives %v, and not %q", text, err, want)
 		}
 	}
@@ -95,12 +95,12 @@ func TestANumberWithACommaIsRefusedThoughEveryRowIsFull(t *testing.T) {
 		"1,200 EUR Invoice 7", "1,000 Invoice 7", "1,200.00€ Invoice 7", "12,50 EUR Invoice 7", "1,200 Invoice 7", "1,200 #7", "1,200 (March 2027)",
 		"1,200.00-INV7", "250000,101", "12,50 net pay", "12,5000",
 	} {
-		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), nil, 0)
+		_, err := payfile.ReadCSV([]byte(five+amount+"\n"), payfile.Layout{}, 0)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), "may be one number") {
 			t.Errorf("%q gives %v", amount, err)
 		}
 	}
-	if _, err := payfile.ReadCSV([]byte("from,to,amount,key,reference\n0:1,1:2,1,200,7\n"), nil, 0); err == nil {
+	if _, err := payfile.ReadCSV([]byte("from,to,amount,key,reference\n0:1,1:2,1,200,7\n"), payfile.Layout{}, 0); err == nil {
 		t.Error("the end of an amount was taken for a key")
 	}
 }
@@ -109,7 +109,7 @@ func TestNoRowAboveTheHeadingPassesForATitle(t *testing.T) {
 	for above, isRow := range map[string]bool{"Adams, Jo;1;0:7;1:1;5": true, `"Adams, Jo";1;0:7;1:1;5`: true, "Wages, May;;;;": false} {
 		for _, separator := range []string{";", "\t"} {
 			text := strings.ReplaceAll("\n"+above+"\nname;key;from;to;amount\nSmith, Al;2;0:7;1:2;5\n", ";", separator)
-			if _, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0); (err != nil) != isRow || isRow && !strings.Contains(err.Error(), "line 2 ") {
+			if _, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"name"}}, 0); (err != nil) != isRow || isRow && !strings.Contains(err.Error(), "line 2 ") {
 				t.Errorf("%q gives %v", text, err)
 			}
 		}
@@ -122,7 +122,7 @@ func TestStrayQuotesHideNoRow(t *testing.T) {
 		"name;key;from;to;amount\r\n\"Ada;1;XT10000000000000007;x;5\r\nBen\";2;0:7;1:3;5\r\n":    true,
 		"key,from,to,amount,name\n1,0:7,1:2,5,\"Ada, Flat 2, 1 Quay St,\nCork, by 10:30, IE\"\n": false,
 	} {
-		if _, err := payfile.ReadCSV([]byte(text), []string{"name"}, 0); (err != nil) != hidden || hidden && !strings.HasPrefix(err.Error(), `line 2: a "`) {
+		if _, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"name"}}, 0); (err != nil) != hidden || hidden && !strings.HasPrefix(err.Error(), `line 2: a "`) {
 			t.Errorf("%q gives %v", text, err)
 		}
 	}

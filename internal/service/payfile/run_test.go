@@ -175,7 +175,7 @@ func table(t *testing.T, rows int) *payfile.File {
 	for i := range rows {
 		text = fmt.Appendf(text, "%d,0:1,1:2,3\n", i)
 	}
-	file, err := payfile.ReadCSV(text, nil, 0)
+	file, err := payfile.ReadCSV(text, payfile.Layout{}, 0)
 	must(t, err)
 	return file
 }
