@@ -44,7 +44,7 @@ Four one-thread validators shared two cores at 200,000 transfers a second, with 
 | Off | 84, 79, 87 | 177, 432, 154 | 30, 26, 32 | 118, 116, 112 |
 | On | 73, 82, 87 | 121, 136, 154 | 25, 31, 32 | 371, 396, 386 |
 
-An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/operate/history.md#costs).
+An earlier pair had no warming up, so all four built Leopard's tables during it: p99 was 164 ms without coding, and 203 with it. The other figures are in [the guide](../docs/internals/coding.md#costs).
 
 ## The default
 

@@ -59,7 +59,7 @@ A gateway's went from 16.2 to 21.8, of which its Bloom filters explain 2.3. The 
 
 ## Checks
 
-The black-box check judged [its frozen list](../test/black-box/PROMISES.md) at these commits, all before c7b185c. Later ones had more scenarios and a stricter judge. The causes are under [Bugs](README.md#bugs).
+The black-box check judged [its frozen list](../test/black-box/PROMISES.md) at these commits, all before c7b185c. Later ones had more scenarios and a stricter judge. The causes are under [Bugs](bugs/README.md).
 `c7b185c:results/checks/promise-list.md` has every verdict, seed and change of a rule.
 
 | Commit | Held | Broken | Not exercised | Runs | Calls recorded | Entries replayed |

@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a note: how it showed, its cause, the fix, the test and the cost. [Known issues](../../README.md#known-issues) lists those that are still open.
+Each bug has a note: how it showed, its cause, the fix, the test and the cost. [Known issues](../../docs/reference/known-issues.md) lists those that are still open.
 [The journal](../README.md) has the decisions.
 
 - [101: unmarked backups sealed a second log](bug-101-unmarked-backups.md)

@@ -8,7 +8,7 @@ import (
 
 // Script shows an open bug on the real programs. Package test/known runs it.
 type Script struct {
-	Bug  int    // its number among the README's known issues
+	Bug  int    // its number in docs/reference/known-issues.md
 	Path string // under test/known/scripts
 	// Heavy ones need minutes or gigabytes, and run only on request.
 	Heavy bool
