@@ -39,6 +39,7 @@ type Gauge struct {
 	lately   usage // a moving average of what is logged in a span
 	sealedAt time.Time
 	delay    delay
+	counted  tally
 }
 
 // usage is some bytes, by book.
@@ -56,7 +57,7 @@ func (u *usage) add(book int, bytes float64) {
 
 // New returns the gauge of an idle log.
 func New(e *env.Env, pace *pacemaker.Pacemaker, held *slots.Store) *Gauge {
-	return &Gauge{env: e, pace: pace, slots: held, span: max(500*time.Millisecond, 8*e.Params.Round*5/7), sealedAt: e.Now}
+	return &Gauge{env: e, pace: pace, slots: held, span: max(500*time.Millisecond, 8*e.Params.Round*5/7), sealedAt: e.Now, counted: newTally()}
 }
 
 // Sealed takes in a block.
@@ -71,6 +72,7 @@ func (g *Gauge) Sealed(s *env.Summary) {
 		g.lately.add(b.ID.Processor.Book(), float64(b.Size())*float64(g.span)/max(took, memory))
 	}
 	g.noteDelay(s.Block, time.Duration(took), kept)
+	g.counted.reset()
 }
 
 // budget returns how many bytes may be on their way. A fleet that is slow for another reason than its load must not
@@ -79,30 +81,6 @@ func (g *Gauge) budget() float64 {
 	params := g.env.Params
 	least := float64(params.BatchBytes) * float64(params.Wave) * float64(g.span/3) / float64(params.Round)
 	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all) + g.delayed()
-}
-
-// backlog returns what waits in the slots that are due. Liars can fill their batches with what cannot be logged, or add
-// forgeries that nobody has checked yet. So the first does not count, and no batch counts for more than its part.
-func (g *Gauge) backlog() (held usage) {
-	params, books := g.env.Params, g.env.Log.Books()
-	most, seen := g.budget()/float64(leastRounds*params.Wave), map[ledger.BundleID]bool{}
-	for round := g.env.Round() + 1; round <= g.pace.Round(); round++ {
-		for lane := range int(params.Wave) {
-			batch := g.slots.Get(round, params.CommitteeAt(round, lane)).Proposed
-			if batch == nil {
-				continue
-			}
-			weight := min(most/float64(batch.Size()), 1)
-			for _, b := range batch.Bundles {
-				book := books.Of(b.ID.Processor)
-				if book != nil && book.Generation == b.ID.Generation && !books.Spent(b.ID) && !seen[b.ID] {
-					seen[b.ID] = true
-					held.add(b.ID.Processor.Book(), weight*float64(b.Size()))
-				}
-			}
-		}
-	}
-	return held
 }
 
 // Advise tells a processor its credit. Writers of older protocols could not read that.
