@@ -26,21 +26,23 @@ func TestPagesOfFlags(t *testing.T) {
 		}
 	}
 	n := start(t)
-	addresses, err := devnet.ClaimPorts(n.Dir, 1)
+	addresses, err := devnet.ClaimPorts(n.Dir, 2)
 	must(t, err)
 	_, port, _ := net.SplitHostPort(addresses[0])
+	freePorts := strings.NewReplacer("8790", port, "127.0.0.1:8700", addresses[1])
 	squeeze := func(text string) string { return strings.Join(strings.Fields(text), "") }
-	for _, name := range []string{"integrate/mutual-tls.md", "integrate/access-log.md", "integrate/webhooks.md"} {
+	for _, name := range []string{"integrate/mutual-tls.md", "integrate/access-log.md", "integrate/webhooks.md", "operate/gateway.md"} {
 		page, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", name))
 		must(t, err)
 		g, dir := &n.Gateways[0], t.TempDir()
 		must(t, os.Symlink(e2e.Binary(t), filepath.Join(dir, "tidewater")))
+		furnish(t, n.Network, dir)
 		run := func(script string) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			shell := exec.CommandContext(ctx, "sh", "-ec", strings.ReplaceAll(script, "8790", port))
+			shell := exec.CommandContext(ctx, "sh", "-ec", freePorts.Replace(script))
 			shell.Dir, shell.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
-			shell.Env = append(os.Environ(), "no_proxy=127.0.0.1", "SOURCE="+e2e.Root(), "URL="+g.URL, "TOKEN="+g.Token, "PATH="+dir+":"+os.Getenv("PATH"))
+			shell.Env = append(os.Environ(), "no_proxy=127.0.0.1", "URL="+g.URL, "TOKEN="+g.Token, "PATH="+dir+":"+os.Getenv("PATH"))
 			output, err := shell.CombinedOutput()
 			if err == nil && strings.HasSuffix(script, "&\n") {
 				t.Cleanup(func() { syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) })

@@ -50,9 +50,7 @@ func (d day) testGuide(t *testing.T) {
 	}
 	guide, err := os.ReadFile(filepath.Join(e2e.Root(), "docs", "integrate", "settlement.md"))
 	must(t, err)
-	dir := t.TempDir()
-	must(t, os.Symlink(string(d.Dir), filepath.Join(dir, ".tidewater")))
-	runGuide(t, d.Network, dir, string(guide))
+	runGuide(t, d.Network, t.TempDir(), string(guide))
 }
 
 // trade has every processor make transfers and holds, which their payees accept, accept in part, refuse, leave or return.
