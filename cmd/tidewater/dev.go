@@ -85,7 +85,7 @@ func welcome(network *devnet.Local) string {
 	if len(network.Gateways) == 0 {
 		return text.String()
 	}
-	fmt.Fprintf(&text, "\nFor the processors' guide, paste this into another terminal:\n\nexport URL=%s TOKEN=%s\n",
+	fmt.Fprintf(&text, "\nTo follow the guides, paste this into another terminal:\n\nexport URL=%s TOKEN=%s\n",
 		network.Gateways[0].URL, network.Gateways[0].Token)
 	if len(network.Gateways) > 1 {
 		fmt.Fprintf(&text, "export PAYEE_URL=%s PAYEE_TOKEN=%s\n", network.Gateways[1].URL, network.Gateways[1].Token)
