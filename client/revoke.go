@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,10 +17,10 @@ type Revocations interface {
 	Has(ledger.User) bool
 }
 
-// Errors of Revoke, after which the log does not list the users. A repeat does not help.
+// Errors of Revoke, after which the log does not list the users. A repeat does not help until the operators have acted.
 var (
 	ErrNoRevocations      = errors.New("the log lists revocations only once the network has switched to protocol 6")
-	ErrTooManyRevocations = fmt.Errorf("the log lists at most %d revocations of one processor", ledger.MaxRevocations)
+	ErrTooManyRevocations = errors.New("the log's list of this processor's revocations is full, until the operators replace its key")
 )
 
 // Revoke logs that users have lost their rights, and ends the present generation. After the position that it returns, nothing is
@@ -54,7 +53,7 @@ func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
 		}
 		if users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) }); len(users) == 0 {
 			return nil
-		} else if len(listed) == ledger.MaxRevocations {
+		} else if listed.Room() == 0 {
 			return ErrTooManyRevocations
 		}
 		entries := make([]ledger.Entry, len(users))

@@ -145,6 +145,8 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Backups and manifests](backups-and-manifests.md): copy a running folder, and mark it when it is restored; one StatefulSet for each key.
 - [Keys in an HSM](hsm.md): a key file may hold a PKCS#11 URI in place of its seed, and the client knows only an interface.
 - [Protocols 3 and 4 only replay and switch](old-protocols-only-replay.md): clients log only amendments there, and a first start turns older programs away.
+- [A replaced key gets room to revoke](room-to-revoke.md): the operators' amendment adds room to a full list, and drops nothing.
+- [An unchecked return can be checked by whoever asks](asking-for-a-verdict.md): why a stream cannot wait for every verdict, and the call that can.
 - [`pay` judges a comma by the amount's neighbour alone](one-rule-for-commas.md): one rule with a proof replaces the lists of what looks like money.
 - [A webhook's cursor is its receiver's](a-cursor-is-its-receivers.md): the URL and a secret decide whether it holds, and the machine does not.
 - [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.

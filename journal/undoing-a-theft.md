@@ -17,7 +17,7 @@ The payments stay inside the processor, and can be paid back from an audit's ent
 A thief can reopen accounts too. That gives it no more than opening new ones does, and they can be closed again. The price is that a closure's receipt proves only that the account was closed at that position.
 
 **What a thief can still spoil for good.** It can fill the processor's list of 16,384 revocations, after which `--confirm` fails and a token must be revoked in each gateway's file.
-Emptying the list when the key is replaced would bring revoked tokens back at a gateway with a stale file, so it stays.
+Emptying the list when the key is replaced would bring revoked tokens back at a gateway with a stale file, so it stays. [A later entry](room-to-revoke.md) gives the new key room.
 
 **Evidence.** `TestAllThatAThiefDoesInsideAProcessorCanBeUndone` plays the theft and its repair. The ledger's model, the simulator's scenario `controls` and the random traffic of checkpoints, mirrors and audits now reopen accounts.
 A thousand fresh seeds of that scenario, from 7310001 on, found nothing.

@@ -42,11 +42,30 @@ func ParseUser(text string) (User, error) {
 	return User(bytes), nil
 }
 
-// MaxRevocations bounds one processor's Book.Revoked.
-const MaxRevocations = 1 << 14
+// A thief with a processor's key can fill its Book.Revoked. Nobody can tell the thief's revocations from the owner's, so none is
+// dropped. Instead there is more room once the operators have replaced the key, which the thief cannot bring about.
+const (
+	// FirstRevocations is the room that the list has at first.
+	FirstRevocations = 1 << 14
+	// FreshRevocations is the room that it has after the zero User, which marks where the operators have replaced the key.
+	FreshRevocations = 1 << 10
+	// MaxRevocations bounds it, with those marks.
+	MaxRevocations = 1 << 16
+)
 
 // Users is a list of them.
 type Users []User
+
+// Room returns how many more a Book.Revoked takes.
+func (list Users) Room() int {
+	room, last := max(FirstRevocations-len(list), 0), list[max(len(list)-FreshRevocations, 0):]
+	for since := 0; since < len(last) && FreshRevocations-since > room; since++ {
+		if last[len(last)-1-since] == (User{}) {
+			return FreshRevocations - since
+		}
+	}
+	return room
+}
 
 // Code implements canon.Value.
 func (list *Users) Code(c *canon.Codec) {
@@ -77,13 +96,20 @@ func (d RevocationDigest) With(users ...User) RevocationDigest {
 // client that skips this block still finds out.
 func (s *State) noteRevocation(p ProcessorID, attest *row) {
 	book, owned := s.draft.Of(p), &s.owned[p.Book()].revoked
-	if s.draft.Roster.Protocol < Protocol6 || len(book.Revoked) == MaxRevocations {
+	if s.draft.Roster.Protocol < Protocol6 {
 		return
 	}
-	if user, revokes := s.whole(attest).Revokes(); revokes {
+	if user, revokes := s.whole(attest).Revokes(); revokes && book.Revoked.Room() > 0 {
 		if !*owned {
 			book.Revoked, *owned = slices.Clone(book.Revoked), true
 		}
 		book.Revoked, book.Revocations = append(book.Revoked, user), book.Revocations.With(user)
+	}
+}
+
+// makeRoomToRevoke is for a key that the operators have replaced. It changes no list that has room, and so none before protocol 6.
+func (b *Book) makeRoomToRevoke() {
+	if b.Revoked.Room() < FreshRevocations && len(b.Revoked)+1+FreshRevocations <= MaxRevocations {
+		b.Revoked, b.Revocations = append(slices.Clip(b.Revoked), User{}), b.Revocations.With(User{}) // the sealed book shares the array
 	}
 }

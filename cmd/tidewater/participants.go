@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 func init() {
-	register("participants", "List the processors, and who is suspended. The authority also gets their totals.", &participantsCommand{})
+	register("participants", "List the processors, who is suspended, and your limits. The authority also gets their totals.", &participantsCommand{})
 }
 
 type participantsCommand struct {
@@ -38,6 +39,9 @@ func (c *participantsCommand) Run(ctx context.Context, out *output) error {
 			fmt.Fprintf(&text, ": %s in all, and %s held", p.Total, p.Held)
 		}
 		text.WriteString("\n")
+	}
+	if list.Limits != (api.Limits{}) {
+		fmt.Fprintf(&text, "your limits, up to two epochs late: %s\n", founding.FormatLimits(ledger.Limits(list.Limits)))
 	}
 	return out.print(list, "%sas of position %d", &text, list.Position)
 }

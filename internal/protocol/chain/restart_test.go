@@ -101,6 +101,27 @@ func TestARestartKeepsWhatLostAmendmentsDid(t *testing.T) {
 	}
 }
 
+func TestARestartThatKeepsANewKeyGivesItRoomToRevoke(t *testing.T) {
+	first := sealerOfFour(ledger.LatestProtocol)
+	w, thief := first.Writer(ledger.Authority), first.Writer(1)
+	const some = 512
+	for range ledger.FirstRevocations / some {
+		first.Seal(thief.Bundle(slices.Repeat([]ledger.Entry{ledger.Revocation(1, ledger.Key{}, ledger.User{1})}, some)...))
+	}
+	kept, replaced := first.State.Height(), first.Network.Roster.Party(1)
+	replaced.Key = keys.Generate().Public()
+	first.Seal(w.Bundle(first.Network.Approve(first.State.Books().Pending, ledger.KeyOf(1), &ledger.Amendment{
+		ProcessorKeys: []ledger.ProcessorKey{{Processor: 1, Party: replaced}},
+	})))
+	restarted, _ := first.Restarted(kept)
+	restarted.Seal()
+	for _, s := range []*testnet.Sealer{first, restarted} {
+		if list := audited(t, s).Books().Of(1).Revoked; len(list) != ledger.FirstRevocations+1 || list.Room() != ledger.FreshRevocations {
+			t.Errorf("the list has %d, and room for %d", len(list), list.Room())
+		}
+	}
+}
+
 func TestNoEntryEnactsARestartOrder(t *testing.T) {
 	s := sealerOfFour(ledger.LatestProtocol)
 	w := s.Writer(0)

@@ -198,3 +198,29 @@ func TestAWriterThatSkipsARevocationsBlockSendsNothingOfThatUser(t *testing.T) {
 		t.Error("it has not skipped the revocation")
 	}
 }
+
+// The block that fills the list has more revocations than it lists, so the writer must ask which those are.
+func TestAWriterSendsNothingUntilItKnowsWhomAFullListHas(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	u := w.start()
+	entries := make([]ledger.Entry, ledger.FirstRevocations+1)
+	for i := range entries {
+		entries[i] = ledger.Revocation(0, ledger.KeyOf(uint64(1<<20+i)), ledger.User{9, byte(i >> 8), byte(i)})
+	}
+	u.commit(entries[2:]...)
+	withheld := true
+	w.tamper = func(_ ledger.ValidatorID, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.Revoked); ok && withheld {
+			return &wire.Refusal{Request: answer.Request, Reason: wire.Busy}
+		}
+		return m
+	}
+	position := u.commit(revocation(), entries[0], entries[1])[2].Position
+	u.serveThief()(pay(firstStolen, firstStolen))
+	w.run(2 * time.Second)
+	withheld = false
+	u.commit(pay(1, 1))
+	if w.checkStolenBy(position); !slices.Contains(u.revoked, thief) || slices.Contains(u.revoked, ledger.User{9}) {
+		t.Error("it has not reported just those whom the log lists")
+	}
+}

@@ -36,6 +36,18 @@ func ParseLimits(limits ledger.Limits, changes string) (ledger.Limits, error) {
 	return limits, nil
 }
 
+// FormatLimits returns those that are set, as ParseLimits reads them.
+func FormatLimits(limits ledger.Limits) string {
+	var set []string
+	places := limitsByName(&limits)
+	for _, name := range limitNames {
+		if *places[name] != 0 {
+			set = append(set, fmt.Sprint(name, ":", *places[name]))
+		}
+	}
+	return strings.Join(set, ",")
+}
+
 // describeLimits compares the two rosters, as describeRules does.
 func (r *Review) describeLimits(p ledger.ProcessorID) {
 	text := func(amount int64) string {

@@ -78,3 +78,35 @@ func TestFalseReturnsCostOnlyTheirSender(t *testing.T) {
 		want(t, "whether each false return came once, in order, as a payment", slices.Equal(delivered, logged), true)
 	})
 }
+
+func TestATrueReturnBehindFalseOnesIsCheckedForWhoeverAsks(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		const horizon, lies = 5 * time.Second, 200
+		liar := n.Client(1, client.Options{})
+		payment := pay(t, n.plain(t, 0), transfer(1, "0:1", "1:1", 100))[0].Position
+		entries := make([]ledger.Entry, lies)
+		for i := range entries {
+			entries[i] = testnet.Transfer(0, "1:1", "0:1", 1)
+			entries[i].Key, entries[i].Returns = client.NewKey(), lie(t, liar, "1:1", "1:2", 1, 0, 0).Position
+		}
+		time.Sleep(8 * horizon)
+		g := n.standby(t, 0, horizon)
+		start := lie(t, liar, "1:1", "0:2", 1, 0, 0).Position
+		_, err := liar.Commit(t.Context(), entries...)
+		must(t, err)
+		truth := lie(t, liar, "1:1", "0:1", 100, payment, 0).Position
+
+		want(t, "what the stream doubts", eventsOf(t, g, "0:1", start, lies+1)[lies].UncheckedReturns, payment)
+		check := func(position uint64) api.CheckedReturn {
+			return read[api.CheckedReturn](t, g, "/v1/returns/%d?wait=1m", position)
+		}
+		want(t, "the true one", check(truth), api.CheckedReturn{Position: truth, Returns: payment})
+		want(t, "a false one", check(truth-1), api.CheckedReturn{Position: truth - 1})
+		want(t, "a payment before the horizon", check(payment), api.CheckedReturn{Position: payment})
+		for _, foreign := range []uint64{entries[0].Returns, lie(t, liar, "1:1", "1:2", 1, 0, 0).Position} {
+			answer, _ := send(t, g, "GET", fmt.Sprint("/v1/returns/", foreign), nil)
+			want(t, "the status for another's entry", answer.StatusCode, http.StatusForbidden)
+		}
+		want(t, "what its event then gives back", eventsOf(t, g, "0:1", truth-1, 1)[0].Returns, payment)
+	})
+}

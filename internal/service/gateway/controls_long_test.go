@@ -56,6 +56,24 @@ func TestLimitsHoldOnEveryPathAndARetryKeepsItsAnswer(t *testing.T) {
 	})
 }
 
+func TestAGatewayShowsItsOwnLimitsWithinTwoEpochs(t *testing.T) {
+	simulate(t, "--epoch=5s", func(t *testing.T, n simulated) {
+		callers := map[ledger.ProcessorID]*api.Caller{0: n.plain(t, 0), 1: n.plain(t, 1), ledger.Authority: n.plain(t, ledger.Authority)}
+		for _, limits := range []map[ledger.ProcessorID]ledger.Limits{
+			{0: {LargestPayment: 5000, DailyOutflow: 1 << 60}, ledger.Authority: {DailyIssue: 10}},
+			{0: {DailyOutflow: 7}, ledger.Authority: {}},
+		} {
+			n.amend(t, callers[1], founding.Changes{Limits: limits})
+			time.Sleep(10 * time.Second)
+			for p, c := range callers {
+				want(t, fmt.Sprint("the limits of ", p), read[api.Participants](t, c, "/v1/participants").Limits, api.Limits(limits[p]))
+			}
+		}
+		_, body := send(t, callers[0], "GET", "/v1/participants", nil)
+		want(t, "their JSON", strings.Contains(string(body), `"limits":{"daily_outflow":"7"}`), true)
+	})
+}
+
 func TestTheAuthorityCleansUpAfterATheft(t *testing.T) {
 	simulate(t, "--processors=3 --currency=TND:3 --time-limit=90s", func(t *testing.T, n simulated) {
 		b, authority := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, n.plain(t, ledger.Authority)

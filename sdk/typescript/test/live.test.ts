@@ -162,6 +162,7 @@ describe("a live network", { timeout: 300_000 }, () => {
     const ends = events.slice(4).map((event) => event.kind);
     assert.deepEqual(ends.sort(), ["accept", "lapse", "refuse"]);
     for (const event of events) {
+      assert.equal((await payee.checkReturn(event.position)).returns, event.returns);
       const { position, outcome, transfer, resolved } = verifier.verify(await payee.receiptAt(event.position));
       const { from, to, amount } = transfer ?? resolved!;
       assert.deepEqual([position, outcome, from, to, amount], [event.position, event.outcome, "0:2", "1:2", "10"]);
@@ -240,6 +241,7 @@ describe("a live network", { timeout: 300_000 }, () => {
     const [all, own] = [await new Gateway(network.processes.authority).participants(), await payee.participants()];
     assert.equal(all.participants[1]?.total, (await payee.totals()).total);
     assert.deepEqual(own.participants[1], { processor: 1, name: "processor-1", suspended: false });
+    assert.deepEqual(own.limits, {});
   });
 
   test("a permit lets a frozen account's money out, and the account is then closed and reopened", async () => {

@@ -54,6 +54,7 @@ func (s *Server) routes(r router) {
 		"Get the receipt of a key, which verifies offline", s.Reads.ReceiptOfKey)
 	get(read, "/v1/receipts/{position}", "getReceiptAt",
 		"Get the receipt of a position, such as an incoming payment's", s.Reads.ReceiptAt)
+	get(read, "/v1/returns/{position}", "checkReturn", "Check whether one of your events is a true return, whatever else its sender has sent", s.Reads.CheckedReturn)
 	get(read, "/v1/receipts", "getReceipts", "Get the results and receipts of many positions", s.Reads.ReceiptsAt)
 	get(read, "/v1/accounts/{account}", "getBalance", "Read a balance", s.Reads.Balance)
 	get(read.and(tokens.Pay), "/v1/accounts/{account}/proof", "proveBalance",
@@ -62,7 +63,7 @@ func (s *Server) routes(r router) {
 	get(read, "/v1/balances", "getBalances", "Read several balances at one position", s.Reads.Balances)
 	get(read, "/v1/position", "getPosition", "Read the sums of all your balances, and of your open holds", s.Reads.Totals)
 	get(read, "/v1/participants", "listParticipants",
-		"List the processors, and who is suspended; the clearing authority also gets their totals", s.Reads.Participants)
+		"List the processors, who is suspended, and your limits; the clearing authority also gets their totals", s.Reads.Participants)
 	get(read, "/v1/anchor", "getAnchor", "Read the roster that this gateway trusts, for your own verifiers", s.Reads.Anchor)
 	get(read, "/v1/holds", "listHolds", "List the open holds that you have placed, or have to answer", s.Reads.Holds)
 	get(read, "/v1/accounts/{account}/statement", "getStatement",

@@ -7,8 +7,8 @@ import (
 )
 
 // MaxStrangers bounds the revoked tokens that the file does not name. Anyone can make up their IDs, so without it a stolen token
-// could fill the log's list for good. It leaves room even if a thief reaches fifteen gateways during one stall.
-const MaxStrangers = ledger.MaxRevocations / 16
+// could fill the log's list. It leaves room even if a thief reaches fifteen gateways during one stall.
+const MaxStrangers = ledger.FirstRevocations / 16
 
 // Want is Revoked.Want for a caller's request. It does nothing, and returns false, for a stranger beyond MaxStrangers.
 func (s *Set) Want(id, by ledger.User) bool {

@@ -30,9 +30,9 @@ func (r *Revoked) Covers(tip *ledger.Tip) bool {
 	return count < len(r.digests) && r.digests[count] == tip.Revocations
 }
 
-// OnBlock takes the users whom a block's entries revoke, and the tip after it. They are reported even if the log does not list them.
+// OnBlock takes the users whom a block's entries revoke, and the tip after it. Only what the tip proves is reported. A gateway logs
+// again what it has been told and the list lacks, so a thief's revocations beyond a full list would take the next key's room.
 func (r *Revoked) OnBlock(users []ledger.User, tip *ledger.Tip) {
-	r.fetcher.env.Out.Revoked = append(r.fetcher.env.Out.Revoked, users...)
 	if len(users) > 0 && r.digests[len(r.users)].With(users...) == tip.Revocations {
 		r.extend(users)
 	}
@@ -41,6 +41,9 @@ func (r *Revoked) OnBlock(users []ledger.User, tip *ledger.Tip) {
 func (r *Revoked) extend(users []ledger.User) {
 	for _, u := range users {
 		r.users, r.digests = append(r.users, u), append(r.digests, r.digests[len(r.users)].With(u))
+		if out := &r.fetcher.env.Out; u != (ledger.User{}) {
+			out.Revoked = append(out.Revoked, u)
+		}
 	}
 }
 
@@ -77,6 +80,5 @@ func (r *Revoked) accept(answer *wire.Revoked) error {
 	}
 	r.users, r.digests = nil, r.digests[:1]
 	r.extend(answer.Users)
-	r.fetcher.env.Out.Revoked = append(r.fetcher.env.Out.Revoked, answer.Users...)
 	return nil
 }
