@@ -45,7 +45,8 @@ func TestAListThatAThiefHasFilledHasRoomOnceTheKeyIsReplaced(t *testing.T) {
 	e2e.Run(t, "token", "revoke", "stolen", "--token-file", b.Dir.GatewayGrants(0), "--confirm", "--url", g.URL, "--token", g.Token, "--wait=1m").Must(t)
 	want(t, "the token's status", stolen.status(), http.StatusUnauthorized)
 	must(t, revoke(earlier))
-	if _, err := os.Stat(filepath.Join(g.DataDir, "revoked", entries[len(entries)-1].Reference[len("revokes "):])); err == nil {
-		t.Error("the gateway has kept a revocation that the list lacks, and would log it again")
+	kept, err := os.ReadDir(filepath.Join(g.DataDir, "revoked"))
+	if must(t, err); len(kept) > ledger.FirstRevocations+1 {
+		t.Errorf("the gateway has kept %d revocations, so it would log again some that the list lacks", len(kept))
 	}
 }
