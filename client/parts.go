@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -23,6 +24,8 @@ type Client struct {
 
 	inbox inbox
 	feed  chan delivery
+	// revoking has the ledger.Key under which each ledger.User is revoked. Repeats share it, since every entry takes room in the log's list.
+	revoking sync.Map
 }
 
 // Orders has a shorthand for each kind of entry. Client.Commit also takes the optional fields: a Reference, a Deadline, and Linked to make a chain.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -46,25 +45,41 @@ func (c *Client) Revoke(ctx context.Context, users ...ledger.User) (position uin
 
 // listRevoked returns once the log's list has the users.
 func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
-	for {
-		var listed ledger.Users
-		if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
-			return err
-		}
-		if users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) }); len(users) == 0 {
-			return nil
-		} else if listed.Room() == 0 {
-			return ErrTooManyRevocations
-		}
-		entries := make([]ledger.Entry, len(users))
-		for i, user := range users {
-			entries[i] = ledger.Revocation(c.options.Processor, c.ownKey(), user)
-		}
-		results, err := c.Commit(ctx, entries...)
-		if err != nil || slices.ContainsFunc(results, func(r Result) bool { return r.Status != Committed }) {
-			return cmp.Or(err, ErrPending)
+	users, err := c.unlisted(ctx, users)
+	if err != nil || len(users) == 0 {
+		return err
+	}
+	entries := make([]ledger.Entry, len(users))
+	for i, user := range users {
+		key, _ := c.revoking.LoadOrStore(user, c.ownKey())
+		entries[i] = ledger.Revocation(c.options.Processor, key.(ledger.Key), user)
+	}
+	results, err := c.Commit(ctx, entries...)
+	for i, r := range results {
+		if r.Status != Committed && r.Status != Pending {
+			c.revoking.CompareAndDelete(users[i], entries[i].Key)
 		}
 	}
+	if err != nil {
+		return err
+	}
+	if users, err = c.unlisted(ctx, users); len(users) > 0 {
+		return ErrPending
+	}
+	return err
+}
+
+// unlisted returns the users that the log's list lacks, unless it has no room for any.
+func (c *Client) unlisted(ctx context.Context, users []ledger.User) ([]ledger.User, error) {
+	var listed ledger.Users
+	if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
+		return nil, err
+	}
+	users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) })
+	if len(users) > 0 && listed.Room() == 0 {
+		return nil, ErrTooManyRevocations
+	}
+	return users, nil
 }
 
 func (c *Client) awaitProgress(ctx context.Context, reached func(Progress) bool) (Progress, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/deputy"
@@ -151,6 +152,40 @@ func TestAStolenTokenCannotFillTheListOfRevocations(t *testing.T) {
 		must(t, revoke(grants[len(grants)-1].ID(), "1m"))
 		if _, err := spendAt(t, g, stolen); !isUnauthenticated(err) {
 			t.Errorf("the token gives %v", err)
+		}
+	})
+}
+
+func TestRepeatsOfARevocationTakeNoRoomInTheList(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		g := n.ready(t, 0, gateway.Config{})
+		request := api.Revocation{TokenID: ledger.User{1}.String(), Processor: new(ledger.ProcessorID)}
+		for range 20 {
+			if err := g.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1ms", request, new(api.Revoked)); err == nil {
+				t.Fatal("the revocation was in force before it could be repeated")
+			}
+		}
+		var revoked api.Revoked
+		must(t, g.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1m", request, &revoked))
+		file := filepath.Join(t.TempDir(), "entries.csv")
+		n.Audit(audit.Options{Until: &revoked.Position, Files: audit.Files{Entries: file}})
+		entries, err := os.ReadFile(file)
+		must(t, err)
+		if times := bytes.Count(entries, []byte("revokes "+request.TokenID)); times != 1 {
+			t.Errorf("it is logged %d times", times)
+		}
+	})
+}
+
+func TestAGatewayThatCannotCountStrangersTakesNone(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		g := n.Gateway(0, gateway.Config{})
+		defer g.HoldDialled()()
+		awaitPath(t, g.Caller, "/healthz")
+		request := api.Revocation{TokenID: ledger.User{1}.String(), Processor: new(ledger.ProcessorID)}
+		err := g.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1ms", request, new(api.Revoked))
+		if p, _ := errors.AsType[*api.Problem](err); p == nil || p.Code != api.Learning {
+			t.Errorf("a made-up token gives %v", err)
 		}
 	})
 }

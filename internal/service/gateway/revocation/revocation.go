@@ -41,6 +41,9 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := admission.Submitting(ctx); err != nil {
 		return nil, err
 	}
+	if !s.Tokens.Knows(id) && s.IsLearning() { // it cannot count the strangers that the log has
+		return nil, call.Learning()
+	}
 	if !s.Tokens.Want(id, admission.TokenOf(in.Request)) {
 		return nil, api.Problemf(api.InvalidParameter, "this gateway does not know the token, and %d such tokens are revoked already; "+
 			"ask a gateway whose token file has it", tokens.MaxStrangers).At("token_id")
