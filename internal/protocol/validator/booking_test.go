@@ -250,3 +250,28 @@ func TestAFullWatchDoesNotMakeEachBundleCostly(t *testing.T) {
 		t.Errorf("a bundle takes %v with a full watch, and %v with one that is half full", full, half)
 	}
 }
+
+// Every booking is answered with a credit. A leader whose answers cost more as it fell behind would never recover.
+func TestACreditCostsTheSameHoweverManyBundlesWait(t *testing.T) {
+	cost := func(bundles int) (credit uint32, allocations float64) {
+		fleet := newFleet(4, 4, inWavesOf(2))
+		w, s := fleet.Writer(0), committeeLeader(t, fleet)
+		round := s.nextSlot()
+		for range bundles {
+			s.book(round, owned(fleet, w, s.committee(), 1))
+		}
+		if proposed := len(s.proposed(round)); proposed != bundles {
+			t.Fatalf("it has proposed %d bundles of %d", proposed, bundles)
+		}
+		ask := func() { s.Receive(s.now, wire.Peer{Role: wire.Processor, ID: 1}, &wire.Submit{}) }
+		allocations = testing.AllocsPerRun(100, ask)
+		s.run(0)
+		credits := sentOf[*wire.Credit](s)
+		return credits[len(credits)-1].Bytes, allocations
+	}
+	more, few := cost(1)
+	less, many := cost(40)
+	if many > few || less >= more {
+		t.Errorf("beside one bundle, a credit of %d takes %v allocations; beside forty, one of %d takes %v", more, few, less, many)
+	}
+}

@@ -10,40 +10,46 @@ import (
 )
 
 const (
-	// The process gives way only while it has had more of the processors than grace, and a least share of the time
-	// besides. So a short start never does, and a long one ends on a machine that has nothing to spare.
-	grace = 400 * time.Millisecond
-	// A replay needs more than a start, since the log grows meanwhile: at 200,000 transfers a second, it gains from about an eighth.
-	leastOfStart, leastOfReplay = 1.0 / 5, 1.0 / 3
-	// interval is how often that is checked.
+	// A start has this much of the processors before it gives way, so a short one never does.
+	graceOfStart = 100 * time.Millisecond
+	// patience is when the floor has risen halfway.
+	patience = 20 * time.Second
+	// interval is how often the floor is checked.
 	interval = 50 * time.Millisecond
 )
+
+// floor returns the processor time without which a process does not give way, so that it ends on a machine that has nothing to spare.
+// That tends to a third of a core, since the log grows meanwhile: at 200,000 transfers a second, a replay gains from about an eighth.
+// But a third is over a fair share of a crowded machine, and most returns end sooner on what the voters leave. So it begins at nothing.
+func floor(since time.Duration) time.Duration {
+	return time.Duration(float64(since/3) * float64(since) / float64(since+patience))
+}
 
 // Begin lowers the priority of the calling goroutine, until that calls end. Other threads keep theirs, or nobody would be
 // left to raise it, and Go makes no thread from one that is locked. See journal/yielding-starts.md.
 func Begin() (end func() error) {
 	runtime.LockOSThread()
-	stop := giveWay(ownPriority(), leastOfStart)
+	stop := giveWay(ownPriority(), graceOfStart)
 	return sync.OnceValue(func() error {
 		defer runtime.UnlockOSThread()
 		return stop()
 	})
 }
 
-// giveWay keeps a priority low whenever the process has had its least share of a core, until end is called.
-func giveWay(p *priority, least float64) (end func() error) {
+// giveWay keeps a priority low whenever the process has had some grace and its floor, until end is called.
+func giveWay(p *priority, grace time.Duration) (end func() error) {
 	began, used := time.Now(), cpuTime()
 	stop, stopped := make(chan struct{}), make(chan error)
 	go func() {
 		var err error
 		for ticks := time.Tick(interval); ; {
+			if cpuTime()-used >= grace+floor(time.Since(began)) {
+				p.lower()
+			} else {
+				err = cmp.Or(err, p.restore())
+			}
 			select {
 			case <-ticks:
-				if cpuTime()-used > grace+time.Duration(least*float64(time.Since(began))) {
-					p.lower()
-				} else {
-					err = cmp.Or(err, p.restore())
-				}
 			case <-stop:
 				stopped <- cmp.Or(err, p.restore())
 				return

@@ -76,7 +76,7 @@ func TestARankIsThatOfTheWholeSession(t *testing.T) {
 	}
 	var s Standing
 	for _, next := range []Rank{Replaying, Voting} {
-		for began := time.Now(); ; { // it gives way only once it has had its grace
+		for began := time.Now(); ; { // it gives way only while it has had its floor
 			if err := s.Become(next); err != nil || time.Since(began) > time.Minute {
 				t.Fatalf("the group does not get the rank %d: %v", next, err)
 			}

@@ -27,7 +27,7 @@ func (s *Standing) Become(next Rank) error {
 		return end()
 	}
 	if next == Replaying && (s.rank == Voting || rankGroup(Voting)) {
-		s.end, s.rank = giveWay(processPriority(), leastOfReplay), next
+		s.end, s.rank = giveWay(processPriority(), 0), next
 	} else if next != Replaying && rankGroup(next) {
 		s.rank = next
 	}
