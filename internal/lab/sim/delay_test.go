@@ -26,19 +26,27 @@ func (h *timed) payHeavily(length time.Duration) (paid int) {
 
 func TestSlowSealsDoNotCutTheRate(t *testing.T) {
 	t.Parallel()
-	playTimed(t, 1, Shape{Committees: 8, Size: 4}, func(h *timed) {
-		h.payHeavily(3 * time.Second)
-		for i := range 3 {
-			for _, m := range h.machines {
-				m.detour = time.Duration(i+1) * 20 * ms
-			}
-			h.payHeavily(time.Second)
+	playTimed(t, 1, Shape{Committees: 8, Size: 4}, (*timed).payThroughSlowSeals)
+}
+
+// Each seal answers a second's payments at once. So it counts what a seal leaves waiting, late enough for a small shortfall to have added up.
+func (h *timed) payThroughSlowSeals() {
+	allowed := h.payHeavily(3 * time.Second)
+	for i := range 3 {
+		for _, m := range h.machines {
+			m.detour = time.Duration(i+1) * 20 * ms
 		}
-		h.payHeavily(7 * time.Second) // a height now takes a second, and a payment over two
-		if paid := h.payHeavily(3 * time.Second); h.payer.waiting > paid {
-			h.fail("over three seconds' payments wait: %d of %d", h.payer.waiting, paid)
-		}
-	})
+		h.payHeavily(time.Second)
+	}
+	h.payHeavily(22 * time.Second) // a height now takes a second, and a payment over two
+	least := h.payer.waiting
+	for end := h.now + 3*time.Second; h.now < end; {
+		h.payHeavily(50 * ms)
+		least = min(least, h.payer.waiting)
+	}
+	if least > allowed {
+		h.fail("over three seconds' payments wait: %d of %d", least, allowed)
+	}
 }
 
 func TestAValidatorThatComesBackFetchesBlocksAndNotTheirBatches(t *testing.T) {

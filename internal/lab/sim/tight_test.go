@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -35,26 +36,61 @@ func (m *machine) holdCommits(by time.Duration) {
 	})
 }
 
+// A seal has only the quickest votes, so members that are back may never be in one. Then only their committee's batches tell of them.
+// It is idle, so those are rare, and each reports on the one before.
 func TestACommitteeWithNoVoteToSpareIsGoneRoundUntilItHasOne(t *testing.T) {
 	t.Parallel()
-	playTimed(t, 1, Shape{Committees: 16, Size: 7}, func(h *timed) {
-		const short = 3
-		members := h.followers(short)
-		members[0].kill()
-		members[1].kill()
-		h.payFor(2*time.Second, 40_000)
-		from := h.referee.height()
-		h.payFor(time.Second, 40_000)
-		if under := h.headersWith(short, from); under > 1 || h.referee.head().Epoch.Stalled() != 0 {
-			h.fail("%d headers have needed its votes, and %v are stalled", under, h.referee.head().Epoch.Stalled())
+	for _, quick := range []bool{true, false} {
+		t.Run(fmt.Sprint("quick votes ", quick), func(t *testing.T) {
+			t.Parallel()
+			playTimed(t, 1, Shape{Committees: 16, Size: 7}, func(h *timed) { h.loseAndRegainSpareVotes(quick) })
+		})
+	}
+}
+
+func (h *timed) loseAndRegainSpareVotes(quick bool) {
+	const short, allowed = 3, 5 * time.Second
+	pair := h.followers(short)[:2]
+	pair[0].kill()
+	pair[1].kill()
+	h.payFor(2*time.Second, 40_000)
+	from := h.referee.height()
+	h.payFor(time.Second, 40_000)
+	if under := h.headersWith(short, from); under > 1 || h.referee.head().Epoch.Stalled() != 0 {
+		h.fail("%d headers have needed its votes, and %v are stalled", under, h.referee.head().Epoch.Stalled())
+	}
+
+	pair[0].start()
+	pair[1].start()
+	h.orderVotes(pair, quick)
+	voting := func() bool { return pair[0].core.Status().Voting && pair[1].core.Status().Voting }
+	if quick {
+		h.payFor(allowed, 400)
+	} else {
+		for end := h.now + allowed; h.now < end && !voting(); {
+			h.payFor(100*ms, 400)
 		}
-		members[0].start()
-		members[1].start()
-		h.payFor(5*time.Second, 400)
-		if h.referee.head().Block.Header.Stalled != 0 {
-			h.fail("writers still go round %v", h.referee.head().Block.Header.Stalled)
-		}
-	})
+		at := h.referee.head().Epoch
+		h.payFor(2*time.Duration(at.ReportEvery(*h.params(), at.Round))*h.params().Round+time.Second, 400)
+	}
+	if avoided := h.referee.head().Block.Header.Stalled; avoided != 0 {
+		h.fail("writers still go round %v", avoided)
+	}
+}
+
+// orderVotes makes some validators' votes in the seal come before all others, or after them.
+func (h *timed) orderVotes(some []*machine, first bool) {
+	theirs := func(id ledger.ValidatorID) bool { return slices.Contains(some, h.byID[id]) }
+	for _, m := range h.machines {
+		m.delay(func(message wire.Message) time.Duration {
+			if v, ok := message.(*wire.Vote); ok && v.Committee == proof.Fleet {
+				if has := h.without(v, theirs).Signers.Count() < v.Signers.Count(); has != first {
+					return 100 * ms
+				}
+			}
+			return 0
+		})
+	}
 }
 
 // headersWith returns how many headers after a height have a batch of a committee.
