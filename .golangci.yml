@@ -2,7 +2,7 @@
 version: "2"
 
 run:
-  build-tags: [long, huge, known]
+  build-tags: [long, huge]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck and unused

@@ -45,3 +45,36 @@ It ran only what it restored, and did not plant faults to compare old and new. T
 - **The node's `quota_test.go` and `fixture_test.go`** changed only in how they set up. **Package blocksync** lost the two tests of brisk heights with that rule. A replay must now be allowed 8 times the log's speed, where they asked for 2 to 4.
 - **The tests of fences** are outdone by `TestNoDelayedCopyTakesEffectAfterARejection`, which allows no copy at all. Those of `pay` and of webhooks' cursors refuse or repeat more, and never less.
 - **Tests of going back, and of paying under protocols 3 and 4,** went with that code. The store's faults now strike the latest protocol, and protocol 3 only at its first start and its switch.
+
+## The tests of slow seals and tight committees
+
+A model that had written none of these read them at 38b4ce9. This time it planted faults in the product, and played other seeds.
+
+| Test | Its change | Verdict |
+|---|---|---|
+| The writer's `slow_test.go` | It waits for a flight of 5 rounds, and not 3 | As strict. That is a step of its setting up, and protocol 6 starts from 36 rounds and not 20. The fleet is still ten times as slow, and no limit has changed. A writer that ignores the flight fails both tests |
+| `TestAReplayTakesMorePacesThanAVoter` | It closes all of the flight but one round, which was written as 19 | As strict under protocol 6: each of four faults in what a voter admits fails it. But it had **stopped playing the tuning of protocols 4 and 5**, which a fleet has until its switch. It now plays each |
+| `TestSlowSealsDoNotCutTheRate` | New | **It passed by luck,** and failed with four of nine seeds. It is replaced |
+| `TestACommitteeWithNoVoteToSpareIsGoneRoundUntilItHasOne` | New | **It passed by luck,** and failed with seven of twelve seeds. It is replaced |
+
+**Slow seals.** The test allowed three seconds' payments to wait at one instant. But each seal answers a second's payments at once, so the backlog swings between about 2.2 and 3.5 s, and seed 1 happened to look just after a seal.
+It now takes the least backlog of the last 3 s, with the same limit and the same delays. That alone would be less strict, so it also runs for 15 s longer, in which a shortfall adds up. By calculation, a rate that is 4% too low fails it.
+It passes with 24 seeds of 24. With a `provenShare` of 0, 7.2 s of payments wait.
+
+**The test's delays are near the most that the product bears.** These are the mean backlogs, in seconds of a load of 5 MB a second, with three seeds each.
+
+| Added to each message | A height takes | After 5 to 10 s | After 45 to 50 s |
+|---|---|---|---|
+| 60 ms | 0.6 s | 1.2 to 1.3 | 1.2 to 1.4 |
+| 120 ms, in three steps, as in the test | 1.05 s | 2.7 to 2.8 | 2.9 to 3.0 |
+| 120 ms at once | 1.05 s | 2.9 | 2.8 to 3.5 |
+| 180 ms | 1.7 s | 6.8 to 7.2 | **28 to 32** |
+
+So the steps are not needed. But with heights of 1.7 s **the fleet carries only about four tenths of that load**, although work takes no time there. We did not find which bound holds it back.
+
+**A tight committee.** The test required that writers use it again 5 s after its two members restart. The protocol has no such rule: a member counts as back once it is in a seal, or in its committee's report of attendance.
+A seal has only the quickest votes. With seed 1 the two were in one after 0.4 s, and with seven seeds they never were. They then abstain in their committee for 2.6 s, its next idle batch comes within 4.8 s, and the one after that reports on it. That took 8.6 to 12.3 s.
+The test now arranges each case. If their votes are quick, the limit is still 5 s. If they are slow, it is a second more than two reports take, from when they vote. Both pass with 49 seeds of 49, and each of three planted faults fails it.
+Reporting more often would shorten that time, but each report is a header that needs every vote of the tight committee. Meanwhile its writers only wait longer for a slot, so the product was left as it is.
+
+**A rig was deleted.** The folder of scripts that show known bugs had 790 lines, and one script was left in it. CI did not run it, and `TestOnePayersHoldsDoNotDelayAnothersMessage` shows the same bug in every run. A search for functions that no program or test reaches found none.

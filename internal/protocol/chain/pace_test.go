@@ -2,6 +2,7 @@ package chain_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,15 +12,21 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-func pacedSealer(accounts uint32) *testnet.Sealer {
-	return testnet.New(testnet.Shape{Edit: func(g *ledger.Genesis) {
+func pacedSealer(protocol ledger.Protocol, accounts uint32) *testnet.Sealer {
+	return testnet.New(testnet.Shape{Protocol: protocol, Edit: func(g *ledger.Genesis) {
 		g.Params.Round, g.Params.Window, g.Params.EpochRounds, g.Params.CheckpointEpochs = 50*time.Millisecond, 48, 48, 1
 		g.Processors[0].Accounts = accounts
 	}}).Sealer()
 }
 
+// Protocol 6 has a tuning of its own, and a header of protocol 3 states no pace.
 func TestAReplayTakesMorePacesThanAVoter(t *testing.T) {
-	s := pacedSealer(10)
+	for protocol := ledger.Protocol4; protocol <= ledger.LatestProtocol; protocol++ {
+		t.Run(fmt.Sprint(protocol), func(t *testing.T) { tryPaces(t, pacedSealer(protocol, 10)) })
+	}
+}
+
+func tryPaces(t *testing.T, s *testnet.Sealer) {
 	s.Seal()
 	honest := s.Execute(testnet.Content{Rounds: uint64(s.State.Epoch().Flight) - 1}).Header
 	for name, c := range map[string]struct {
@@ -54,7 +61,7 @@ func TestAReplayTakesMorePacesThanAVoter(t *testing.T) {
 func TestAScanIsGentle(t *testing.T) {
 	const chunks = 120
 	for _, rounds := range []uint64{1, 3} {
-		s := pacedSealer(chunks * chain.ChunkAccounts)
+		s := pacedSealer(ledger.LatestProtocol, chunks*chain.ChunkAccounts)
 		s.EndEpoch()
 		began := s.State.Time()
 		for s.Commit(testnet.Content{Rounds: rounds}).Manifest == nil {
