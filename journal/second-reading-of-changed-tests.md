@@ -70,7 +70,7 @@ It passes with 24 seeds of 24. With a `provenShare` of 0, 7.2 s of payments wait
 | 120 ms at once | 1.05 s | 2.9 | 2.8 to 3.5 |
 | 180 ms | 1.7 s | 6.8 to 7.2 | **28 to 32** |
 
-So the steps are not needed. But with heights of 1.7 s **the fleet carries only about four tenths of that load**, although work takes no time there. We did not find which bound holds it back.
+So the steps are not needed. But with heights of 1.7 s **the fleet carries only about four tenths of that load**, although work takes no time there. We guessed the budget, but ten times the `provenShare`, or four times the `mostSpans`, changed nothing. Voters then call for other leaders of the seal, the flight falls to about 15 rounds, and a third of the rounds are sealed. Which of those is the cause was not found.
 
 **A tight committee.** The test required that writers use it again 5 s after its two members restart. The protocol has no such rule: a member counts as back once it is in a seal, or in its committee's report of attendance.
 A seal has only the quickest votes. With seed 1 the two were in one after 0.4 s, and with seven seeds they never were. They then abstain in their committee for 2.6 s, its next idle batch comes within 4.8 s, and the one after that reports on it. That took 8.6 to 12.3 s.
