@@ -29,6 +29,7 @@ type readahead struct {
 	weight  int // the usual bytes of a fetched block
 	// owing has, for each source that has not answered since it was asked for blocks, when that was first.
 	owing map[ledger.ValidatorID]time.Time
+	home  home
 }
 
 // piece is some consecutive blocks.
@@ -76,7 +77,7 @@ func (r *readahead) step() {
 	// Where rosters are in doubt, so is the height that it knows of.
 	if !s.eager || s.noted != nil || s.later != nil || s.disputed != nil {
 		r.drop(func(*piece) bool { return true })
-		r.fetcher = nil
+		r.fetcher, r.home = nil, home{}
 		clear(r.owing)
 		return
 	}
@@ -86,6 +87,7 @@ func (r *readahead) step() {
 	if r.fetcher == nil {
 		return
 	}
+	r.home.watch(s.env, len(s.queue) == 0)
 	r.fetcher.Step(s.env.Now, math.MaxInt) // the replay has the pace
 	r.drop(func(p *piece) bool {
 		timely, _ := r.fetcher.Awaits(p.task)
@@ -148,6 +150,7 @@ func (r *readahead) newPiece(first, count uint64) *piece {
 			Timeout: s.env.Timing.Heartbeat / 2, Pause: s.env.Timing.Fetch, Explore: 2 * s.env.Timing.Heartbeat,
 			Slack: 3, Window: aheadWindow, Tries: 2,
 		})
+		r.home = newHome(s.env, s.grids.Current)
 	}
 	p.task = &fetch.Task{
 		Request: func(number uint64) wire.Message {
@@ -155,12 +158,22 @@ func (r *readahead) newPiece(first, count uint64) *piece {
 		},
 		Accept: func(from ledger.ValidatorID, m wire.Message) (fetch.Verdict, error) { return r.accept(p, from, m) },
 		Size:   func() int { return int(count) * r.weight },
-		Among: func(id ledger.ValidatorID) bool {
-			return s.grids.Current.IsNear(id) && !s.peers.Lags(id) && !r.stalls(id) && !slices.Contains(s.spared, id)
-		},
+		Among:  r.among,
 	}
 	r.fetcher.Add(p.task)
 	return p
+}
+
+// among tells the sources of pieces: those on this machine if they will do, and otherwise all neighbours.
+func (r *readahead) among(id ledger.ValidatorID) bool {
+	s := r.syncer
+	fit := func(id ledger.ValidatorID) bool {
+		return !s.peers.Lags(id) && !r.stalls(id) && !slices.Contains(s.spared, id)
+	}
+	if mates := r.home.sources(s.env.Now); slices.ContainsFunc(mates, fit) {
+		return slices.Contains(mates, id) && fit(id)
+	}
+	return s.grids.Current.IsNear(id) && fit(id)
 }
 
 // accept believes the blocks for now. The replay verifies them, and shuns the source of a false one.
