@@ -7,12 +7,17 @@ import (
 )
 
 // From protocol 5 on, an epoch is cut short when a lane has stopped, so that a draw can give its committees members that are there.
+// From protocol 6 on, so it is when several committees have lost their quorums, as after many deaths between a draw and its epoch.
+// As many others then have no vote to spare, and every header waits for each of their members.
 // The next epoch has only the rounds that were cut off, and cannot be cut. So liars gain one draw for each that is due anyway.
 
-// cutIfStarved ends the epoch with the present window, if some lane has had no working committee for the last.
+// leastLost committees without a quorum are worth a draw, if they are also a sixteenth of all.
+const leastLost = 3
+
+// cutIfStarved ends the epoch with the present window, if it has been starved for the last.
 // No member can have voted beyond that. The log's first window does not count, since members that miss the first blocks abstain for that long.
-func (s *State) cutIfStarved(params ledger.Params) {
-	if !s.starved(params) {
+func (s *State) cutIfStarved(params ledger.Params, rules ledger.Protocol) {
+	if !s.starved(params, rules) {
 		s.starvedSince = 0
 		return
 	}
@@ -25,11 +30,16 @@ func (s *State) cutIfStarved(params ledger.Params) {
 	}
 }
 
-func (s *State) starved(params ledger.Params) bool {
+// starved does not count a committee as lost merely for a fence, or a draw would be added to the work of a fleet that is only busy.
+func (s *State) starved(params ledger.Params, rules ledger.Protocol) bool {
+	lost := 0
 	for c := range s.Stalled().All() {
 		if s.StandIns(params, c) == 0 {
 			return true
 		}
+		if s.short(c, -1) {
+			lost++
+		}
 	}
-	return false
+	return rules >= ledger.Protocol6 && lost >= max(leastLost, len(s.Plan.Committees)/16)
 }
