@@ -209,6 +209,9 @@ func (r *referee) extend(m *machine, c chain.Committed) {
 		if w.result.Events["epoch cut short"]++; last < h.Round+w.params().Window || c.Epoch.Next.LastRound != plan.LastRound {
 			w.fail("timetable: block %d ends its epoch within the window, or moves the end of the next", h.Height)
 		}
+		if !slices.ContainsFunc(slices.Collect(c.Epoch.Stalled().All()), func(stalled int) bool { return c.Epoch.StandIns(*w.params(), stalled) == 0 }) {
+			w.result.Events["epoch cut while every lane works"]++
+		}
 	}
 	if h.Hailed != "" {
 		w.result.Events["nonce in a header"]++

@@ -64,6 +64,7 @@ var Scenarios = []Scenario{
 	{"snapshots", 0, observable, snapshots},
 	{"rigged-draw", 0, riggable, riggedDraw},
 	{"cut-epochs", 0, starvable, starvedLanes},
+	{"lost-quorums", 0, wideLanes, lostQuorums},
 	{"off-timetable", 0, longEpochs, offTimetable},
 	{"freezer", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders()[:1], liar{"freezer", freezer}) }},
 	{"stuffers", 0, longEpochs, func(w *world) { w.corrupt(w.columns(), liar{"stuffer", stuffer}) }},

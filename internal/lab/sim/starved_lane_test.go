@@ -63,6 +63,10 @@ func TestEpochsAreCutShortAmongFaultsAndLiars(t *testing.T) {
 	requireReached(t, sweep(t, *seeds/15, only(t, "cut-epochs")), "epoch cut short")
 }
 
+func TestEpochsAreCutShortForLostQuorumsAmongLiars(t *testing.T) {
+	requireReached(t, sweep(t, *seeds/30, only(t, "lost-quorums")), "epoch cut while every lane works")
+}
+
 func TestALaneThatStopsTwiceInAnEpochGetsOtherMembersTwice(t *testing.T) {
 	playTimed(t, 1, Shape{Committees: 1, Size: 4, Reserves: 9}, func(h *timed) {
 		stop := func() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -92,4 +93,33 @@ func starvedLanes(w *world) {
 		return w.stormy
 	})
 	pick(w.random, everything, lyingSeal, riggedDraw, (*world).amendments, (*world).perhapsStorm)(w)
+}
+
+// wideLanes has three committees in each lane, so that one in each can stop while every lane works.
+func wideLanes(random *rand.Rand) Shape {
+	shape := starvable(random)
+	shape.Committees, shape.Size, shape.Storm = 12, 4, 8*time.Second
+	return shape
+}
+
+// lostQuorums cuts off just too many members of three committees, again and again, among liars.
+func lostQuorums(w *world) {
+	lose := func(w *world) func() {
+		var lost []*host
+		for _, committee := range w.referee.head().Epoch.Plan.Committees[:3] {
+			for _, id := range shuffled(w.random, committee.Members)[:faults(len(committee.Members))+1] {
+				lost = append(lost, w.byID[id].host)
+			}
+		}
+		return w.sever(func(from, to *host, _ wire.Message) bool {
+			return slices.Contains(lost, from) || slices.Contains(lost, to)
+		})
+	}
+	w.every(3*time.Second, func() bool {
+		if w.stormy {
+			w.inflict(fault{"lost quorums", lose}, w.between(2*time.Second, 3*time.Second))
+		}
+		return w.stormy
+	})
+	pick(w.random, lyingSeal, riggedDraw, (*world).amendments, func(*world) {})(w)
 }

@@ -30,14 +30,14 @@ func (s *State) cutIfStarved(params ledger.Params, rules ledger.Protocol) {
 	}
 }
 
-// starved does not count a committee as lost merely for a fence, or a draw would be added to the work of a fleet that is only busy.
+// starved counts a fenced committee as lost only if no quorum of it has signed lately. A fleet that is only busy is spared the draw.
 func (s *State) starved(params ledger.Params, rules ledger.Protocol) bool {
 	lost := 0
 	for c := range s.Stalled().All() {
 		if s.StandIns(params, c) == 0 {
 			return true
 		}
-		if s.short(c, -1) {
+		if s.signers(c) < ledger.Quorum(len(s.Plan.Committees[c].Members)) {
 			lost++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -31,5 +32,78 @@ func TestALaneWhoseMembersStartedLateDoesNotCutTheFirstEpochShort(t *testing.T) 
 	}
 	if window := f.roster.Genesis.Params.Window; f.Round < 2*window || f.Round > 3*window {
 		t.Errorf("the next plan was drawn after %d rounds, with a window of %d", f.Round, window)
+	}
+}
+
+// diedAfterTheDraw returns a full fleet at the start of an epoch whose plan was drawn just before nine of every thirty died.
+func diedAfterTheDraw(t *testing.T, protocol ledger.Protocol, seed uint64) *fleet {
+	shape := full
+	shape.Seed, shape.EpochRounds, shape.Protocol = seed, 400, protocol
+	f := newFleet(t, testnet.New(shape).Roster)
+	for f.Next == nil {
+		f.step(f.roster)
+	}
+	f.kill(9, seed)
+	f.turn(f.roster)
+	return f
+}
+
+func (f *fleet) withoutQuorum() (committees int) {
+	for c := range f.Plan.Committees {
+		if f.closed(c) == proof.Fenced {
+			committees++
+		}
+	}
+	return committees
+}
+
+func TestDeathsBetweenADrawAndItsEpochAreSpreadByAnotherDraw(t *testing.T) {
+	t.Parallel()
+	mended := 0
+	for seed := range uint64(6) {
+		f := diedAfterTheDraw(t, ledger.Protocol6, seed)
+		lost, began, window := f.withoutQuorum(), f.Round, f.roster.Genesis.Params.Window
+		f.turn(f.roster)
+		if cut := f.Round-began <= 3*window; cut != (lost >= 3) {
+			t.Errorf("seed %d: %d committees had no quorum, and the epoch had %d rounds", seed, lost, f.Round-began)
+		} else if cut {
+			mended++
+		}
+		if f.withoutQuorum() > 0 {
+			t.Errorf("seed %d: the next draw left %d committees without a quorum", seed, f.withoutQuorum())
+		}
+	}
+	if mended == 0 {
+		t.Error("no seed lost three committees")
+	}
+}
+
+func TestProtocol5CutsNoEpochWhileEveryLaneWorks(t *testing.T) {
+	t.Parallel()
+	f := diedAfterTheDraw(t, ledger.Protocol5, 1)
+	lost := f.withoutQuorum()
+	if f.turn(f.roster); lost < 3 || f.Round != 800 {
+		t.Errorf("%d committees had no quorum, and the epoch ended at round %d", lost, f.Round)
+	}
+}
+
+// A busy fleet's slots are late, while all of its members go on signing.
+func TestFencesAloneCutNoEpoch(t *testing.T) {
+	t.Parallel()
+	shape := full
+	shape.EpochRounds = 400
+	f := newFleet(t, testnet.New(shape).Roster)
+	f.closed = func(c int) proof.SlotState {
+		if c >= 16 && f.Round > 16 {
+			return proof.Fenced
+		}
+		return proof.Ordered
+	}
+	for f.Plan.Epoch == 0 {
+		f.quickest += len(f.roster.Fleet) / 3
+		f.step(f.roster)
+	}
+	if f.Round != 400 || f.Stalled().Count() != 16 {
+		t.Errorf("with %d committees stalled, the epoch ended at round %d", f.Stalled().Count(), f.Round)
 	}
 }

@@ -42,13 +42,21 @@ func (s *State) Avoided(params ledger.Params, rules ledger.Protocol) proof.Commi
 // to execute may still prepare. But they also leave out members that are not needed, so half of those that it tolerates must be absent.
 func (s *State) short(committee, spare int) bool {
 	members := s.Plan.Committees[committee].Members
-	var absent, signers int
+	absent := 0
 	for _, id := range members {
 		if s.Absent(id) {
 			absent++
-		} else if int(id) < len(s.signed) && s.signed[id] > 0 {
-			signers++
 		}
 	}
-	return 2*absent >= max(ledger.Faults(len(members)), 1) && signers <= ledger.Quorum(len(members))+spare
+	return 2*absent >= max(ledger.Faults(len(members)), 1) && s.signers(committee) <= ledger.Quorum(len(members))+spare
+}
+
+// signers counts the members of a committee that have signed any of the last seals.
+func (s *State) signers(committee int) (count int) {
+	for _, id := range s.Plan.Committees[committee].Members {
+		if int(id) < len(s.signed) && s.signed[id] > 0 {
+			count++
+		}
+	}
+	return count
 }

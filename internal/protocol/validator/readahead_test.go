@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"testing"
@@ -14,21 +15,24 @@ import (
 )
 
 // heavyLog has a block of half a megabyte for each second.
-var heavyLog = sync.OnceValue(func() *testnet.Sealer {
-	fleet := newFleet(2, 7, func(g *ledger.Genesis) { g.Params.BatchBytes = 1 << 20 })
+var heavyLog = sync.OnceValue(func() *testnet.Sealer { return newHeavyLog(func(*ledger.Genesis) {}) })
+
+func newHeavyLog(edit func(*ledger.Genesis)) *testnet.Sealer {
+	fleet := newFleet(2, 7, edit, func(g *ledger.Genesis) { g.Params.BatchBytes = 1 << 20 })
 	for traffic := fleet.Traffic(1); len(fleet.Blocks) < 81; {
 		content := testnet.Content{Rounds: 5}
 		content.Bundles = traffic.Transfers(25, 1000)
 		fleet.Commit(content)
 	}
 	return fleet
-})
+}
 
 // replayer is a validator that has only the first block of heavyLog, and sources that answer after a round trip.
 type replayer struct {
 	*trial
 	// serve may change an answer, or withhold it.
 	serve   func(source ledger.ValidatorID, answer *wire.Blocks) wire.Message
+	trips   map[ledger.ValidatorID]time.Duration // where that is not roundTrip
 	pending []delayed
 	given   int // blocks
 	shown   int // unless it is zero, the height of the heads that come before the replay has begun
@@ -43,13 +47,16 @@ type delayed struct {
 const roundTrip = 200 * time.Millisecond
 
 // newReplayer starts when the fleet has sealed some height. The log goes on from there by the clock.
-func newReplayer(t *testing.T, height int) *replayer {
-	fleet := heavyLog()
+func newReplayer(t *testing.T, height int) *replayer { return newReplayerOf(t, heavyLog(), height) }
+
+func newReplayerOf(t *testing.T, fleet *testnet.Sealer, height int) *replayer {
 	r := &replayer{trial: restarted(t, fleet, follower(fleet, 0))}
 	r.now, r.disk = time.Unix(0, fleet.Blocks[height-1].Header.Time), wal.Live{Floor: &wal.Floor{}, Height: 1}
 	r.start()
 	return r
 }
+
+func (r *replayer) tripTo(id ledger.ValidatorID) time.Duration { return cmp.Or(r.trips[id], roundTrip) }
 
 func (r *replayer) sealedSoFar() []*proof.Block {
 	blocks := r.fleet.Blocks
@@ -88,9 +95,10 @@ func (r *replayer) catchUp(within int, look func()) time.Duration {
 	return r.until("it has caught up", func() bool {
 		for _, e := range r.sent {
 			if m := r.answer(ledger.ValidatorID(e.To.ID), e.Message); m != nil {
-				r.pending = append(r.pending, delayed{r.now.Add(roundTrip), ledger.ValidatorID(e.To.ID), m})
+				r.pending = append(r.pending, delayed{r.now.Add(r.tripTo(ledger.ValidatorID(e.To.ID))), ledger.ValidatorID(e.To.ID), m})
 			}
 		}
+		slices.SortStableFunc(r.pending, func(a, b delayed) int { return a.at.Compare(b.at) })
 		for r.sent = nil; len(r.pending) > 0 && !r.pending[0].at.After(r.now); r.pending = r.pending[1:] {
 			r.hear(r.pending[0].from, r.pending[0].Message)
 		}
