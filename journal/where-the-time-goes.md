@@ -10,3 +10,87 @@ One machine has no distance, no tail of slow hosts, and too few validators for a
 1. For a healthy transfer, and after a freeze and a thaw: how long does each stage take at the median machine, the ninth decile and the last?
 2. Do machines compute, send, sync or wait meanwhile, and why are the last ones last?
 3. Is the slow thaw this round's doing, or the hosts'?
+
+960 validators ran on 240 two-core virtual machines in four regions, with 150 million accounts and 200,000 transfers a second, as in [the results](../results/fleet/README.md).
+The runs of this entry used one set of machines, had a trace compiled in, and were not audited. No answer was wrong or missing. `scripts/record.py` and `scripts/stages.py` made the tables.
+
+## The table
+
+It is of the third run below. A pair is the typical case, and the slowest 1%.
+
+| | Healthy, for 29 s | The 7 s after 288 thaw | The 4 s after 288 die | Offered a million a second (fifth run) |
+|---|---|---|---|---|
+| **A transfer's wait, ms** | **389; 623** | p99 901 | p99 1,835 | 446,000 a second are carried |
+| **The limit** | **160; 260** | 180; 290 | 620 | 4.4 million a second |
+| *Milliseconds from a block's first round until half of the voters / 90% / the last have...* | | | | |
+| its batches, in the typical block | 34 / 51 / 159 | 50 / 78 / 271 | 61 / 125 / 658 | 145 / 256 / 732 |
+| its draft | 206 / 221 / 290 | 346 / 362 / 442 | 755 / 791 / 978 | 707 / 752 / 1,008 |
+| executed it | 206 / 221 / 302 | 347 / 363 / 463 | 761 / 792 / 1,029 | 713 / 777 / 1,053 |
+| its endorsement | 277 / 293 / 340 | 463 / 479 / 540 | 1,078 / 1,096 / 1,166 | 945 / 980 / 1,198 |
+| its seal | 340 / 356 / 423 | 566 / 585 / 674 | 1,164 / 1,182 / 1,312 | 1,052 / 1,108 / 1,411 |
+| its seal, in the slowest 1% of blocks | 521 / 538 / 704 | 858 / 882 / 1,098 | 1,462 / 1,477 / 1,617 | 1,439 / 1,500 / 2,187 |
+| *The cores of the median machine; of the ninth decile* | | | | |
+| Validators compute | 41%; 44% | 53%; 62% | 26%; 35% | 61%; 64% |
+| They send and write, in the kernel | 8%; 9% | 11%; 13% | 5%; 9% | 10%; 11% |
+| The network's tunnels, and all else | 12%; 15% | 15%; 19% | 15%; 18% | 15%; 18% |
+| The host takes them | 1%; 6% | 3%; 9% | 2%; 12% | 5%; 8% |
+| Idle, for the disk | 1%; 1% | 1%; 1% | 1%; 1% | 0%; 1% |
+| Idle, for messages | 36%; 44% | 14%; 32% | 50%; 69% | 7%; 13% |
+| A validator's threads wait for a core, added up | 48%; 61% | 62%; 85% | 26%; 52% | 72%; 83% |
+| A validator is in an fsync | 5%; 7% | | | 6%; 7% |
+| *Why the last 1% of the voters were last to execute* | | | | |
+| The draft reached their loop late | 89% | 76% | 51% | |
+| They executed slowly, or waited for a core or a batch | 8% | 17% | 38% | |
+| Their host stood still for over 20 ms | 3% | 8% | 11% | |
+| The share of those places that a tenth of the machines had | 72% | 63% | 85% | |
+| The time that hosts took from that tenth | 6% | 7% | 7% | |
+
+**The limit** is calculated, for this protocol on machines that take no time. A message takes 10 ms on average and 20 at worst, and a round trip to two thirds of the fleet 25 and 30.
+A typical transfer waits half a round (25), goes to its leader (10), is prepared (25), goes to the seal's leader (10), waits half a height (25), is endorsed and sealed (50), and is answered (15).
+The slowest waits a whole round and a whole height, on the longest links. With nine of thirty away, each round trip needs the farthest region. A dead leader adds the 330 ms for which voters must allow a silence.
+The limit of the rate is half a core for each validator, at the 114 ns that hashing and touching two balances take. So the healthy wait is **2.4 times its limit,** and the rate a tenth of its own.
+
+**Healthy machines mostly wait, and for one another.** A block's batches are everywhere after 51 ms, and its draft comes 155 ms later. It waits for its certificates, and then for the height before it, which takes 144 ms.
+Execution is hidden in that time. The long tail is 67 ms, and costs nothing, since a seal needs only two thirds. It belongs to slower machines.
+A machine's four validators get each message at the same moment, so they queue for two cores although a third of those cores' time is idle.
+
+**With nine of thirty down, the tail is the wait.** A header needs twenty of the 21 in every committee under it. The fleet's quorum then comes 50 to 250 ms before the last committee's.
+
+**In an overload, machines are busy.** Each validator spends about 0.16 core whatever the load, and 450 ns on each transfer.
+
+## What the runs showed, and what each change gained
+
+Each figure is the p99 of the worst 10 s, in one run. The deaths fell between a draw and its epoch, which happens to one fault in eight.
+
+| Run | Healthy | Freeze | Thaw | Deaths | Restart |
+|---|---|---|---|---|---|
+| 1. 38b4ce9 | 0.59 s | 1.02 s | 1.95 s | 2.23 s | 5.83 s |
+| 2. 537f0ad | 0.69 | 1.10 | 1.21 | 3.87 | 4.78 |
+| 3. Replays from their own machine, and a floor of a tenth of a core | 0.66 | 0.89 | 0.90 | 1.84 | 1.25 |
+| 4. Replays from their own machine with the old floor, and another draw | 0.78 | 1.07 | 1.13 | 2.65 | 1.03 |
+| 5. All three, with the backlog counted once, and deaths at another time | 0.70 | | | 1.36 | 1.00 |
+
+**The slow thaw was ours.** We had blamed the hosts, since voters stood still on machines with no thawed validator. The recorder showed 30 MB a second leaving each machine in a thaw, against 5.6 otherwise.
+Reading ahead, which had been added for returning regions, ignored the rule that a replay takes its blocks from its own machine. Only 13% came from there, and tunnels that outrank every validator carried the rest.
+Now 84 to 91% do. By itself that cut the thaw from 1.95 to 1.13 s, and the thawed voted no later. No test had two validators at one address and a third elsewhere.
+
+Sources on the machine are judged by whether the replay runs dry. Their answers' times would mostly measure the replayer's own low priority.
+The cost is up to 1.9 s in every ten beside a source that is useless and does not say so.
+
+**Replays never gave way.** Their floor was a third of a core, which is all that a validator gets here. Lowering it gained about 0.2 s more, which is within the noise of one run. [One machine confirmed it](README.md#the-validator), and gave the floor its present form.
+
+**Deaths after a draw** left five committees without a quorum for a whole epoch, and about as many with no vote to spare. From protocol 6 on, three such committees cut the epoch short, as a stopped lane does.
+The rule's bound on liars is unchanged, and the model of epochs already allows a cut at any time. The scenario `lost-quorums` aims at it: of 160 new seeds, 46 cut an epoch and none failed.
+It ended those committees' fruitless changes of view (44 to 47 in a restart, against none), and the restart's p50 fell from 614 to 541 ms. It does not help the first 10 s, and run 4's were the worst of ours.
+We first asked for members that leaders had reported missing. A committee that loses its quorum at once reports nothing, so the rule goes by the seals' signers.
+
+**What did not help.** After deaths, validators make 17,000 subscriptions in 200 ms, many on new connections. Leaving those to be made on demand gave 2.5 s against 1.36 in the fifth run's second deaths. Twelve more validators were still out then, so that shows only that it is no cure.
+
+## What stands in the way
+
+| Gap | The measurement | What would close it |
+|---|---|---|
+| Healthy, 0.6 s against 0.55 | 155 ms from a block's batches to its draft | Heights that overlap. An unsafe emulation gained 66 to 107 ms. It changes the seal's locks, and receipts |
+| Deaths and lies, 1.4 to 2.6 s against 1 and 1.2 | The leader is replaced after 510 ms. Its successor's first two heights take 400 to 700 ms each, since routes are mended only then and nothing was executed ahead | A second route that is kept ready, at the cost of connections |
+| The same | One slow member of a committee of exactly twenty held a header for 962 ms. Voters then replaced a sound leader for being slower than those before it, which cost a second more | [A committee's own commit](nine-down-on-slow-hosts.md#a-committees-own-commit-was-not-built). Excusing the leader would excuse a liar too, whose friends need only stay away |
+| The rate, 446,000 against 600,000 | 7% of the cores are idle | A cheaper transfer, which needs a format that hashes each entry once |

@@ -18,7 +18,7 @@ from multiprocessing import Pool
 from pathlib import Path
 
 STAGES = ["due", "spread", "certified", "drafted", "accepted", "prepared"]
-SAMPLE, POLL, NAP, STALL = 0.5, 5.0, 0.01, 0.02  # seconds
+SAMPLE, POLL, NAP, STALL = 0.5, 2.0, 0.01, 0.02  # seconds
 
 
 def now() -> int:

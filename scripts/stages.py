@@ -7,13 +7,14 @@ START is a Unix time, and each range is in seconds after it.
 """
 import gzip
 import json
+import math
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
 STAGES = {"Its batches have come": 1, "The draft has come": 3, "It is executed": 4, "The endorsement has come": 5, "The seal has come": 6}
-TICK = 10  # milliseconds
+STOLEN = "Cores: taken by the host"
 Machine = dict[str, list[list]]  # its lines, by kind
 
 
@@ -26,8 +27,8 @@ def read(path: Path) -> Machine:
 
 
 def quantile(values: Iterable[float], q: float) -> float:
-    ordered = sorted(values)
-    return ordered[min(int(len(ordered) * q), len(ordered) - 1)] if ordered else float("nan")
+    ordered = sorted(value for value in values if not math.isnan(value))
+    return ordered[min(int(len(ordered) * q), len(ordered) - 1)] if ordered else math.nan
 
 
 def passages(machines: list[Machine]) -> dict[int, list[tuple[int, int, list]]]:
@@ -56,7 +57,7 @@ def growth(lines: list[list], columns: int) -> list[float]:
             sums = [total + max(new - old, 0) for total, new, old in zip(sums, counts, last[validator][1])]
             span += at - last[validator][0]
         last[validator] = at, counts
-    return [total / max(span, 1) for total in sums]
+    return [total / span if span else math.nan for total in sums]
 
 
 def shares(machine: Machine, begin: float, end: float) -> dict[str, float]:
@@ -64,30 +65,30 @@ def shares(machine: Machine, begin: float, end: float) -> dict[str, float]:
     first, last = within["machine"][0], within["machine"][-1]
     ticks = [new - old for new, old in zip(last[1], first[1])]
     (*_, idle, disk, _, _, stolen), total = ticks, sum(ticks)
-    own, kernel, queued = growth(within["process"], 3)
-    to_share = len(within["process"]) / len(within["machine"]) * (last[0] - first[0]) / total
+    processes = within.get("process", [])
+    own, kernel, queued = growth(processes, 3)
+    to_share = len(processes) / len(within["machine"]) * (last[0] - first[0]) / total
     step, fsync = growth(within.get("core", []), 2)
     return {
         "Cores: validators compute": own * to_share, "Cores: validators' system calls, to send and write": kernel * to_share,
         "Cores: all else, mostly the network": 1 - (idle + disk + stolen) / total - (own + kernel) * to_share,
-        "Cores: taken by the host": stolen / total, "Cores: idle, with a write under way": disk / total, "Cores: idle": idle / total,
+        STOLEN: stolen / total, "Cores: idle, with a write under way": disk / total, "Cores: idle": idle / total,
         "A validator's loop is in a step": step, "It syncs its disk": fsync, "Its threads wait for a core": queued,
     }
 
 
-def print_shares(machines: list[Machine], begin: float, end: float) -> None:
-    each = [shares(machine, begin, end) for machine in machines]
+def print_shares(each: list[dict[str, float]]) -> None:
     print("\n| Share of the time | The median machine | The ninth decile | The highest |\n|---|---|---|---|")
     for name in each[0]:
         print(f"| {name} | " + " | ".join(f"{quantile((one[name] for one in each), q):.0%}" for q in (0.5, 0.9, 1)) + " |")
 
 
-def print_tail(machines: list[Machine], heights: list[list]) -> None:
-    """Says why the last tenth of the voters had executed a block later than the median voter."""
+def print_tail(machines: list[Machine], each: dict[int, dict[str, float]], heights: list[list], share: float) -> None:
+    """Says why the last share of the voters had executed a block later than the median voter."""
     causes, owners = Counter(), Counter()
     for voters in heights:
         voters = [voter for voter in voters if voter[2][3] is not None]
-        drafted, executed, late = (quantile((times[stage] for _, _, times in voters), q) for stage, q in ((3, 0.5), (4, 0.5), (4, 0.9)))
+        drafted, executed, late = (quantile((times[stage] for _, _, times in voters), q) for stage, q in ((3, 0.5), (4, 0.5), (4, 1 - share)))
         for index, due, times in (voter for voter in voters if voter[2][4] > late):
             excess, owners[index] = times[4] - executed, owners[index] + 1
             stalled = sum(max(min(at, due + times[4]) - max(at - took, due), 0) for at, _, took in machines[index]["stall"])
@@ -99,9 +100,10 @@ def print_tail(machines: list[Machine], heights: list[list]) -> None:
                 causes["it waited for a batch"] += 1
             else:
                 causes["it executed slowly, or waited for a core or a later batch"] += 1
-    worst = sum(count for _, count in owners.most_common(len(machines) // 10))
-    print("\nThe last tenth to execute a block: " + "; ".join(f"{cause}, {count / causes.total():.0%}" for cause, count in causes.most_common()) +
-          f". A tenth of the machines had {worst / max(owners.total(), 1):.0%} of those places.")
+    worst = dict(owners.most_common(max(len(machines) // 10, 1)))
+    stolen = quantile((each[index][STOLEN] for index in worst if index in each), 0.5)
+    print(f"\nThe last {share:.0%} to execute a block: " + "; ".join(f"{cause}, {count / causes.total():.0%}" for cause, count in causes.most_common()) +
+          f". A tenth of the machines had {sum(worst.values()) / max(owners.total(), 1):.0%} of those places, and their hosts took {stolen:.0%} of their time.")
 
 
 def main(folder: str, start: str, *ranges: str) -> None:
@@ -113,8 +115,10 @@ def main(folder: str, start: str, *ranges: str) -> None:
         heights = [voters for due, voters in every if begin <= due < end]
         print(f"\n## {name}\n\n{len(machines)} machines, {len(heights)} blocks, and {quantile(map(len, heights), 0.5)} voters for the typical one.\n")
         print_stages(heights)
-        print_shares(machines, begin, end)
-        print_tail(machines, heights)
+        each = {i: shares(machine, begin, end) for i, machine in enumerate(machines) if sum(begin <= line[0] <= end for line in machine["machine"]) > 1}
+        print_shares(list(each.values()))
+        for share in (0.1, 0.01):
+            print_tail(machines, each, heights, share)
 
 
 if __name__ == "__main__":
