@@ -8,9 +8,8 @@ import (
 // Cell is one of a strict table's last row.
 type Cell struct {
 	// Name is the index of its column's name, or -1 if that has none.
-	Name   int
-	Text   string
-	Quoted bool
+	Name int
+	Text string
 }
 
 // HasCommas reports whether commas separate the cells.
@@ -25,10 +24,12 @@ func (t *Table) Beside(name, columns int) (_ Cell, exists bool) {
 	if at < 0 || at >= t.width {
 		return Cell{}, false
 	}
-	return Cell{slices.Index(t.columns, at), cellAt(t.cells, at), t.isQuoted(at)}, true
+	return Cell{slices.Index(t.columns, at), cellAt(t.cells, at)}, true
 }
 
-func (t *Table) isQuoted(column int) bool {
+// QuotedBeside reports whether a cell that Beside has found is in quotes.
+func (t *Table) QuotedBeside(name, columns int) bool {
+	column := t.columns[name] + columns
 	if column >= len(t.cells) || !bytes.Contains(t.raw, []byte(`"`)) {
 		return false
 	}

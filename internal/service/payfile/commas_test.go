@@ -113,15 +113,17 @@ func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
 		"from,to,key,amount,reference,note\n0:1,1:2,1,950,%s,Ada\n",
 	}
 	before := []string{"key,from,to,reference,amount\n1,0:1,1:2,%s,950\n"}
+	byAccount := []string{"key,amount,from,to,reference\n1,950,0:1,1:2,%s\n", "reference,from,to,key,amount\n%s,0:1,1:2,1,950\n"}
 	apart := []string{
-		"key,amount,from,to,reference\n1,950,0:1,1:2,%s\n", "reference,from,to,key,amount\n%s,0:1,1:2,1,950\n", "key;from;to;amount;reference\n1;0:1;1:2;950;%s\n",
+		"key,amount,from,to,reference\n1,950,0:1,\"1:2\",%s\n", "reference,from,to,key,amount\n%s,\"0:1\",1:2,1,950\n", "key;from;to;amount;reference\n1;0:1;1:2;950;%s\n",
 	}
 	for _, c := range []struct{ layouts, references []string }{
-		{slices.Concat(after, before, apart), []string{
+		{slices.Concat(after, before, byAccount, apart), []string{
 			"", "Rent", `"Wages, 2"`, `"2027-03"`, "=bonus", "=SUM(A1)", "12ab34cd-0000-4000-8000-000000000001", "12CAD456-0000-4000-8000-000000000001",
 		}},
 		{after, []string{"INV-1001", "invoice 17", "RF18539007547034", "#101", "Q1", "PO 17"}},
 		{before, []string{"2027-03 rent", "13th month", "-bonus"}},
+		{byAccount, []string{"2027-03", "INV-1001"}},
 		{apart, []string{"50", "100234", "2027-03"}},
 	} {
 		for _, layout := range c.layouts {
@@ -136,8 +138,8 @@ func TestOrdinaryRowsAreNotAmbiguous(t *testing.T) {
 
 func TestAnAmbiguousRowIsRefusedWithCuresThatWork(t *testing.T) {
 	cases := map[string]bool{ // whether quotes are a cure
-		"key,amount,reference,from,to\n1,<12>,50,0:1,1:2": false, "key,from,to,reference,amount,note\n1,0:1,1:2,Fee,<12>,120000": false,
-		"key,amount,reference,from,to\n1,<12>,50 net,0:1,1:2": true, "from,to,amount,key,note\n0:1,1:2,<12>,500,7": true,
+		"key,amount,reference,from,to\n<1>,<12>,50,<0:1>,<1:2>": true, "key,from,to,reference,amount,note\n1,0:1,1:2,Fee,<12>,120000": false,
+		"key,amount,reference,from,to\n1,<12>,50 net,0:1,1:2": true, "from,to,amount,key,note\n<0:1>,<1:2>,<12>,<500>,7": true,
 	}
 	for _, reference := range []string{
 		"01/2027", "09.01.2027", "13th month salary", "10% bonus", "1001A", "09JAN2027", "50 net pay", "101", "2345", "100234", `"100234"`, "7-11", "-bonus",
@@ -145,7 +147,10 @@ func TestAnAmbiguousRowIsRefusedWithCuresThatWork(t *testing.T) {
 	} {
 		cases["key,from,to,amount,reference\n1,0:1,1:2,<12>,"+reference+"\n2,0:1,1:2,<12>,"+reference] = true
 	}
-	for _, reference := range []string{"50", "1001", "€ 1.200", "EUR 50", "kr.50", "R$ 50", "-50", "invoice 17", "R 12", "EUR-12", "12\u200f"} {
+	for _, reference := range []string{"50", "1001"} {
+		cases["key,from,to,reference,amount\n<1>,<0:1>,<1:2>,"+reference+",<12>"] = true
+	}
+	for _, reference := range []string{"€ 1.200", "EUR 50", "kr.50", "R$ 50", "-50", "invoice 17", "R 12", "EUR-12", "12\u200f"} {
 		cases["key,from,to,reference,amount\n1,0:1,1:2,"+reference+",<12>"] = true
 	}
 	for text, quotesCure := range cases {
@@ -197,6 +202,12 @@ func TestADecimalCommaIsRefusedWhateverIsGluedToIt(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAQuotedAmountWithACommaDoesNotPassForAReference(t *testing.T) {
+	if got, err := amountsOf("key,from,to,reference,amount,note\n1,0:1,1:2,\"1,250\",17\n"); err == nil {
+		t.Errorf("it pays %v", got)
 	}
 }
 
