@@ -43,6 +43,20 @@ func (c *Client) Revoke(ctx context.Context, users ...ledger.User) (position uin
 	return at.Position, err
 }
 
+// RoomToRevoke returns how many more users the log's list takes. It may be too high while the client is learning.
+func (c *Client) RoomToRevoke(ctx context.Context) (int, error) {
+	listed, err := c.listed(ctx)
+	return listed.Room(), err
+}
+
+func (c *Client) listed(ctx context.Context) (ledger.Users, error) {
+	var listed ledger.Users
+	if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
+		return nil, err
+	}
+	return listed, nil
+}
+
 // listRevoked returns once the log's list has the users.
 func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
 	users, err := c.unlisted(ctx, users)
@@ -71,8 +85,8 @@ func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
 
 // unlisted returns the users that the log's list lacks, unless it has no room for any.
 func (c *Client) unlisted(ctx context.Context, users []ledger.User) ([]ledger.User, error) {
-	var listed ledger.Users
-	if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
+	listed, err := c.listed(ctx)
+	if err != nil {
 		return nil, err
 	}
 	users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) })

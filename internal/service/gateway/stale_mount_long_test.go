@@ -189,3 +189,28 @@ func TestAGatewayThatCannotCountStrangersTakesNone(t *testing.T) {
 		}
 	})
 }
+
+// The repeats are one stranger. Such a list has as much room as one whose key has been replaced.
+func TestAStolenTokenCannotTakeTheLastRoomOfAListOfRepeats(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		thief, entries := n.Client(0, client.Options{}), make([]ledger.Entry, ledger.FirstRevocations-ledger.FreshRevocations)
+		for i := range entries {
+			entries[i] = ledger.Revocation(0, client.NewKey(), ledger.User{1})
+		}
+		_, err := thief.Commit(t.Context(), entries...)
+		must(t, err)
+		must(t, thief.Close())
+		_, err = tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay)
+		must(t, err)
+		g := n.ready(t, 0, gateway.Config{})
+		revoke := func(id ledger.User) error {
+			return g.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1m", api.Revocation{TokenID: id.String(), Processor: new(ledger.ProcessorID)}, new(api.Revoked))
+		}
+		if p, _ := errors.AsType[*api.Problem](revoke(ledger.User{2})); p == nil || p.Code != api.InvalidParameter {
+			t.Errorf("a made-up token gives %v", p)
+		}
+		grants, err := tokens.Load(n.Dir.GatewayGrants(0))
+		must(t, err)
+		must(t, revoke(grants[len(grants)-1].ID()))
+	})
+}

@@ -41,8 +41,10 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 	if err := admission.Submitting(ctx); err != nil {
 		return nil, err
 	}
-	if !s.Tokens.Knows(id) && s.IsLearning() { // it cannot count the strangers that the log has
-		return nil, call.Learning()
+	if !s.Tokens.Knows(id) {
+		if err := s.checkRoomForStranger(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if !s.Tokens.Want(id, admission.TokenOf(in.Request)) {
 		return nil, api.Problemf(api.InvalidParameter, "this gateway does not know the token, and %d such tokens are revoked already; "+
@@ -59,6 +61,20 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 		return nil, api.Problemf(api.NotCommitted, "this gateway refuses the token, but that is not yet in force in the log (%v); ask again", err)
 	}
 	return &call.Answer[api.Revoked]{Body: api.Revoked{Position: position}}, nil
+}
+
+// checkRoomForStranger keeps the list's last room, which is all that a replaced key gets, for tokens that a file names. Counting
+// strangers does not, since a thief with the key can fill the list with repeats of one.
+func (s *Service) checkRoomForStranger(ctx context.Context) error {
+	if s.IsLearning() { // it cannot count those that the log has
+		return call.Learning()
+	}
+	room, err := s.Client.RoomToRevoke(context.WithoutCancel(ctx)) // even the shortest wait takes the request
+	if err == nil && room <= ledger.FreshRevocations {
+		return api.Problemf(api.InvalidParameter, "this gateway does not know the token, and the log's list has room for only %d more; "+
+			"ask a gateway whose token file has it", room).At("token_id")
+	}
+	return err
 }
 
 // readID takes only a token of this processor's, since a position would say nothing of any other.
