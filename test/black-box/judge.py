@@ -14,7 +14,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 from net import quorum, tolerated
 
-IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 31), ("A", 6), ("O", 10), ("I", 12), ("C", 6), ("N", 6), ("K", 7), ("U", 6), ("E", 3))
+IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 33), ("A", 6), ("O", 10), ("I", 14), ("C", 7), ("N", 6), ("K", 7), ("U", 7), ("E", 4), ("T", 4), ("R", 6))
        for n in range(1, count + 1)]
 STALE, SILENT, SKEW, HEALED = 10, 20, 2, 60  # seconds: an old balance, a silent stream, the log's clock, a commit after healing
 TREASURY = "65535:0"
@@ -106,6 +106,7 @@ class Judge:
         self.suspended, self.embargoed, self.frozen, self.returned = set(), set(), set(), Counter()
         self.controls = defaultdict(dict)  # by processor and position: what an event that moves no money must have
         self.closed, self.permits, self.largest = set(), {}, {}  # only a processor's own permits are sent
+        self.daily, self.outflow = {}, Counter()  # limits by processor; sums by processor and day
         self.returns, self.issued = defaultdict(list), 0
         self.decrees = {x["position"]: x for x in self.lines["decree"]}  # what each amendment was proposed to do
         self.lives, self.moves = {}, defaultdict(list)  # each hold's end; each processor's sums
@@ -149,13 +150,20 @@ class Judge:
         n = bisect.bisect_right(past, position, key=lambda x: x[0])
         return past[n - 1][1] if n else self.opening(account)
 
+    def counted(self, e):
+        """The processor and day to whose outflow a transfer counts, if any."""
+        if self.daily.get(e["processor"]) and owner(e["to"]) != e["processor"]:
+            return e["processor"], e["ns"] // (86400 * 10 ** 9)
+
     def allowed(self, e, spent=Counter()):
         """The outcomes that a transfer may have. The documents do not rank all the reasons for a rejection."""
         exists = lambda a: int(a.split(":")[1]) < self.accounts[owner(a)]
         if 0 < nanos(e["deadline"]) < e["ns"]:
             return {"expired"}
         balance, _, frozen = self.of(e["from"])
-        reasons = {"expired": 0 < nanos(e["hold_until"]) <= e["ns"], "unknown_account": not (exists(e["from"]) and exists(e["to"])),
+        day = self.counted(e)
+        reasons = {"over_daily_limit": day and self.outflow[day] + spent[day] + int(e["amount"]) > self.daily[e["processor"]],
+                   "expired": 0 < nanos(e["hold_until"]) <= e["ns"], "unknown_account": not (exists(e["from"]) and exists(e["to"])),
                    "account_closed": bool(self.closed & {e["from"], e["to"]}), "over_payment_limit": 0 < self.largest.get(e["processor"], 0) < int(e["amount"]),
                    "account_frozen": frozen and (e["from"] in self.embargoed or self.permits.get(e["from"]) != (e["to"], e["amount"])),
                    "insufficient_funds": balance - spent[e["from"]] < int(e["amount"]), "same_account": e["from"] == e["to"],
@@ -181,6 +189,7 @@ class Judge:
             if not may & set(MOVED):
                 return self.check("G10", e["outcome"] in may and outcomes.count("linked_failed") == len(chain) - 1, say)
             spent[e["from"]] += int(e["amount"])
+            spent[self.counted(e)] += int(e["amount"])
             spent[e["to"]] -= 0 if e["hold_until"] else int(e["amount"])
         self.check("G10", False, say + ", though nothing was wrong with it")
 
@@ -190,7 +199,8 @@ class Judge:
         if kind == "transfer":
             may = self.allowed(e)
             self.check("B4" + " G8" * bool(e["deadline"]) + " P21" * ("account_frozen" in may | {outcome})
-                       + " C1" * ("suspended" in may | {outcome}) + " C2" * (e["from"] in self.embargoed), outcome in may, say)
+                       + " C1" * ("suspended" in may | {outcome}) + " C2" * (e["from"] in self.embargoed) + " C7" * bool(self.counted(e))
+                       + " C6" * bool({"account_closed", "over_payment_limit"} & (may | {outcome}) or e["from"] in self.permits), outcome in may, say)
             if e["returns"] and outcome in MOVED:
                 paid = self.entry(int(e["returns"]))
                 self.returned[e["returns"]] += amount
@@ -199,6 +209,7 @@ class Judge:
                            and self.returned[e["returns"]] <= int(paid["amount"]), lambda: f"{self.returned[e['returns']]} in all was returned by {e} of {paid}")
             if outcome in MOVED:
                 self.permits.pop(e["from"], None)
+                self.outflow[self.counted(e)] += amount
             if outcome == "posted":
                 self.move(e, e["from"], -amount)
                 self.move(e, e["to"], amount)
@@ -241,6 +252,7 @@ class Judge:
         elif kind == "amend" and outcome == "posted" and (decree := self.decrees.get(e["position"])):
             before, self.suspended = self.suspended, self.suspended - set(decree["reinstate"]) | set(decree["suspend"])
             self.largest |= dict(decree.get("largest", []))
+            self.daily |= dict(decree.get("daily", []))
             for p in before ^ self.suspended:
                 self.controls[p][e["position"]] = {"kind": kind, "to": f"{p}:0", "suspended": p in self.suspended}
         elif kind == "open" and outcome == "posted":
@@ -610,6 +622,11 @@ class Judge:
             self.check("C4", true and got == (want[:len(got)] if a["more"] else want), lambda: f"the open holds at {a['position']} differ at {sorted(set(got) ^ set(want))[:4]}", c)
             self.not_back(c, query, a["position"])
 
+    def status_of(self, e):
+        """The final status and reason of a logged instant payment."""
+        return {"posted": ("ACSC", None), "released": ("RJCT", "AC04"), "lapsed": ("RJCT", "AB05"), "expired": ("RJCT", "TM01"), "insufficient_funds": ("RJCT", "AM04"),
+                "account_frozen": ("RJCT", "AC06"), "suspended": ("RJCT", "AG01")}.get((self.lives.get(e["position"]) or e)["outcome"])
+
     def instant_payments(self):
         """Every final status of a random ISO 20022 payment is the fate of the one hold that has its EndToEndId."""
         logged = defaultdict(list)
@@ -620,11 +637,8 @@ class Judge:
             entries = logged[x["reference"]]
             self.check("P24 I1 B5", len(entries) <= 1, lambda: f"one payment is logged as {entries}", x)
             e = entries[0] if entries else None
-            end = e and self.lives.get(e["position"])
-            fate = (end["outcome"] if end else e["outcome"]) if e else None
-            want = {"posted": ("ACSC", None), "released": ("RJCT", "AC04"), "lapsed": ("RJCT", "AB05"), "expired": ("RJCT", "TM01"), "insufficient_funds": ("RJCT", "AM04"),
-                    "account_frozen": ("RJCT", "AC06"), "suspended": ("RJCT", "AG01")}.get(fate)
-            self.check("P24 I1" if x["side"] == "payer" else "I2", (x["status"], x["reason"]) == want, lambda: f"the {x['side']} was told {x['status']} {x['reason']} of {x['reference']}, which is {fate}", x)
+            want = self.status_of(e) if e else None
+            self.check("P24 I1" if x["side"] == "payer" else "I2", (x["status"], x["reason"]) == want, lambda: f"the {x['side']} was told {x['status']} {x['reason']} of {x['reference']}, and not {want}", x)
             if e and x["side"] == "payer":
                 self.check("P24 I1", [e["from"], e["to"], e["amount"]] == x["terms"], lambda: f"{x['terms']} was logged as {e}", x)
         for x in self.lines["iso-delivery"]:
@@ -634,6 +648,45 @@ class Judge:
                        lambda: f"after {x['after']} came {x}, and not {due}", x)
             if due and due["reference"].startswith("iso-r"):
                 self.check("I3 I8", x["reference"] == due["reference"] and x["name"] == "Secret " + due["reference"] and b"Secret".hex() not in due["memo"], f"{x} lacks its details", x)
+
+    def verdicts(self):
+        """Sound, rival and faulty copies have raced under one identifier. The log has one of them or a rejection, and every answer follows from that."""
+        logged, told = defaultdict(list), defaultdict(list)
+        for e in self.log:
+            if e["kind"] == "transfer" and e["reference"].startswith("iso-v") and not e["returns"]:
+                logged[e["reference"]].append(e)
+        for x in self.lines["iso-verdict"]:
+            told[x["reference"]].append(x)
+        for reference, copies in told.items():
+            entries, faults = logged[reference], {x["fault"] for x in copies} - {None}
+            self.check("I13 I6 B5", len(entries) <= 1, lambda: f"one identifier is logged as {entries}", copies[0])
+            for x in copies:
+                if not entries:
+                    ok = x["status"] == "RJCT" and x["reason"] in faults and x["reason"] == copies[0]["reason"]
+                elif x["fault"] or x["amount"] != int(entries[0]["amount"]):
+                    ok = (x["status"], x["reason"]) == ("RJCT", "AM05")
+                else:
+                    ok = (x["status"], x["reason"]) == self.status_of(entries[0])
+                self.check("I13", ok, lambda: f"{x}, where the log has {entries}, and others got {[(c['status'], c['reason']) for c in copies]}", x)
+
+    def pages(self):
+        """Fetchers that save their cursors get each message of a stretch once between them, and each payer's in order."""
+        for span in self.lines["iso-fetched"]:
+            got = [(x["share"], at) for x in self.lines["iso-page"] for at in x["positions"] if at <= span["last"]]
+            due = [at for at in self.events[span["p"]] if span["after"] < at <= span["last"] and (e := self.entry(at))["kind"] == "transfer" and owner(e["to"]) == span["p"]]
+            self.check("I14", sorted(at for _, at in got) == due, lambda: f"{len(got)} messages of {len(due)}, which differ at {sorted(set(due) ^ {at for _, at in got})[:5]}", span)
+            last = Counter()
+            for share, at in got:
+                payer = share, self.entry(at)["processor"]
+                self.check("I14", last[payer] < at, f"share {share} gave {at} after {last[payer]}", span)
+                last[payer] = at
+
+    def revocations(self):
+        """A call that names its token in `by` has keys that no other token sends."""
+        for x in self.lines["revoked"]:
+            for c in (c for c in self.calls if c.get("by") == x["token"]):
+                late = [e["position"] for item in c["items"] if (e := self.by_key.get((c["p"], number(item["key"])))) and e["position"] > x["position"]]
+                self.check("T2", not late, f"{x['token']} was revoked at {x['position']}, and paid at {late}", c)
 
     def lookup(self, c, query):
         key = number(c["path"].split("/")[3])
@@ -716,8 +769,8 @@ class Judge:
             self.not_back(c, query, a["next_after"])
 
     def first_control(self) -> float:
-        """Events that move no money begin with protocol 6. Only upgrade has an earlier one, until some time after its last switch."""
-        if self.start["scenario"] != "upgrade":
+        """Events that move no money begin with protocol 6. Only two scenarios have an earlier one, until some time after their last switch."""
+        if self.start["scenario"] not in ("upgrade", "rolling"):
             return 0
         switch = max(at for at in self.decrees if self.entry(at)["kind"] == "upgrade")
         shown = (x["position"] for s in self.lines["stream"] for _, x in s.get("events", []) if x["position"] in self.controls[s["p"]])
@@ -808,6 +861,9 @@ class Judge:
                     rule(c, dict(parse_qsl(urlsplit(c["path"]).query)))
             self.streams()
             self.instant_payments()
+            self.verdicts()
+            self.pages()
+            self.revocations()
             self.rotations()
         self.progress()
         for c in self.lines["claim"]:

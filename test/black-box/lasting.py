@@ -186,7 +186,7 @@ def coded_power(r):
     s.readable("after every disk has been lost once")
 
 
-@scenario(epoch="4s", shape="4x4", rate=1000, old=True)
+@scenario(epoch="4s", shape="4x4", rate=1000, old=3)
 def upgrade(r):
     """By docs/operate/upgrading.md, on a ledger of protocol 3 that nine of sixteen have pruned. The old program switches it to 5."""
     s, net, r.archives = Keeper(r), r.net, r.all[:7]

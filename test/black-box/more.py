@@ -85,8 +85,8 @@ class Operator(Script):
                 return None, (step[0], done.stderr.strip()[-250:])
         position = int(re.search(r'"position":\s*(\d+)', done.stdout)[1])
         named = lambda flag: [int(changes[n + 1]) for n, c in enumerate(changes) if c == flag]
-        largest = [[int(p), int(n)] for p, n in re.findall(r"(\d+)=largest_payment:(\d+)", " ".join(changes))]
-        self.r.record.write("decree", position=position, suspend=named("--suspend"), reinstate=named("--reinstate"), largest=largest)
+        limit = lambda name: [[int(p), int(n or 0)] for p, n in re.findall(rf"(\d+)=\S*{name}:(\d*)", " ".join(changes))]
+        self.r.record.write("decree", position=position, suspend=named("--suspend"), reinstate=named("--reinstate"), largest=limit("largest_payment"), daily=limit("daily_outflow"))
         if wait:
             time.sleep(1)
             pending = lambda: json.loads(fetch(self.status_port() + "/plan")[2])["pending"]
@@ -1272,9 +1272,9 @@ def iso(r):
     expect("I12", s.send([a], read(f.name))[:2], ("refused", "invalid_message"), "a DOCTYPE")
 
 
-@scenario(shape="1x4", rate=LIGHT)
-def iso_crash(r):
-    """Random instant payments from processor 0 to 1, sent again and answered twice, while gateways and validators fail."""
+@contextlib.contextmanager
+def instant_payments(r):
+    """Random ones from processor 0 to 1, sent again and answered twice."""
     s, going, threads = Bank(r), [True], []
 
     def told(side, reference, status, **more):
@@ -1307,14 +1307,20 @@ def iso_crash(r):
             else:
                 time.sleep(0.02)
     threads += [r.record.spawn(payer, n) for n in range(8)] + [r.record.spawn(payee)]
-    time.sleep(6)
-    with r.fault("hurt gateways", "P16"):
-        r.hurt_gateways(25)
-    with r.fault("kill everything", "O4", "B2", within=20):
-        power_cut(r)
-    time.sleep(5)
+    yield
     going.clear()
     each(list(threads), lambda t: t.join(70))
+
+
+@scenario(shape="1x4", rate=LIGHT)
+def iso_crash(r):
+    with instant_payments(r):
+        time.sleep(6)
+        with r.fault("hurt gateways", "P16"):
+            r.hurt_gateways(25)
+        with r.fault("kill everything", "O4", "B2", within=20):
+            power_cut(r)
+        time.sleep(5)
 
 
 @scenario(shape="1x4", rate=LIGHT)

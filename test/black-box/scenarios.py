@@ -19,9 +19,9 @@ from net import Network, Process, Record, fetch, now, quorum, tolerated, until
 ALL = {}
 
 
-def scenario(epoch="8s", bare=None, shape=None, rate=None, keep=None, old=False):
+def scenario(epoch="8s", bare=None, shape=None, rate=None, keep=None, old=None):
     """A bare scenario has no clients of ours, and gives its own flags for dev. One with a shape always has that, and that rate.
-    With keep, history is coded. With old, the previous release founds the network, under protocol 3."""
+    With keep, history is coded. With old, the previous release founds the network, under that protocol."""
     def register(f):
         ALL[f.__name__.replace("_", "-")] = (f, epoch, bare, shape, rate, keep, old)
     return register
@@ -182,6 +182,29 @@ def disks(r):
             each(some, Process.start)
             time.sleep(r.rng.uniform(0.1, 1.2))
             each(some, Process.kill)
+
+
+def ordeal(r, *promises, meanwhile=lambda: None, before=lambda: None):
+    """Six faults in a random order, while gateways fail too. Each strikes just after `meanwhile` has begun, and that may outlast it."""
+    def restart(some, stop):
+        stop()
+        each(some, Process.start)
+    faults = {"f of each committee are killed": lambda: each(r.each_committee(r.f), Process.kill),
+              "f of each committee are frozen": lambda: each(r.each_committee(r.f), Process.pause),
+              "a quarter are wiped": lambda: restart(r.all, lambda: each(r.quarter(), Process.wipe)),
+              "everything is killed": lambda: restart(r.net.processes, lambda: power_cut(r))}
+    if r.net.isolated:
+        faults["f of each committee and a gateway are cut off"] = lambda: r.net.partition(r.each_committee(r.f) + [r.rng.choice(r.net.gateways[:3])])
+    if r.args.liar:
+        faults["f of each committee lie"] = lambda: r.lie(r.each_committee(r.f), "censor,equivocate,false-answers,forge,withhold", "--victims", "0")
+    for name in r.rng.sample(list(faults), len(faults)):
+        before()
+        with r.fault(name, "B2", "B8", "P16", *promises):
+            work = r.record.spawn(meanwhile)
+            time.sleep(r.rng.uniform(0, 0.4))
+            faults[name]()
+            r.hurt_gateways(6)
+        work.join()
 
 
 def power_cut(r):
@@ -534,7 +557,7 @@ def play(name, args, folder):
     if keep := keep or args.keep:
         flags["--keep"] = keep
     if old:
-        flags["--protocol"] = 3
+        flags["--protocol"] = old
     record = Record(os.path.join(folder, "record.jsonl"))
     net = Network(args.old if old else args.binary, folder, record, [x for pair in flags.items() for x in pair])
     for v in net.validators if keep or old else []:
