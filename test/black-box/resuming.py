@@ -32,9 +32,9 @@ def short_of_votes(r, s):
     return r.quick("E4", s.epoch + (r.f + 2) * 2.4 + 1)
 
 
-@scenario()
+@scenario(shape="3x22", rate=1500)
 def near_quorum(r):
-    """Committees have no vote to spare, and one or two of the rest are late or missing."""
+    """Committees have no vote to spare, and one or two of the rest are late or missing. The seal's leader waits for one vote from 10 members on, and for two from 22."""
     s = Operator(r)
     for what, stop in (("are dead", lambda some: each(some, Process.kill)), ("withhold their commits", lambda some: r.lie(some, "withhold")))[:2 if r.args.liar else 1]:
         for late, committees in ((1, r.spare // (r.f + 1)), (2, r.spare // (r.f + 2))):
@@ -51,7 +51,7 @@ def near_quorum(r):
         time.sleep(8)
 
 
-@scenario(epoch="6s", old=5, rate=LIGHT)
+@scenario(epoch="6s", shape="3x10", rate=LIGHT, old=5)
 def rolling(r):
     """By docs/upgrading.md, from 537f0ad and protocol 5, while payments of every kind go on."""
     net, s, keeper = r.net, Tokens(r, {"before": 0, "after": 0}), Keeper(r)
