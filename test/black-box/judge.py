@@ -17,6 +17,7 @@ from net import quorum, tolerated
 IDS = [f"{letter}{n}" for letter, count in (("B", 15), ("G", 19), ("P", 33), ("A", 6), ("O", 10), ("I", 14), ("C", 7), ("N", 6), ("K", 7), ("U", 7), ("E", 4), ("T", 4), ("R", 6))
        for n in range(1, count + 1)]
 STALE, SILENT, SKEW, HEALED = 10, 20, 2, 60  # seconds: an old balance, a silent stream, the log's clock, a commit after healing
+NOTICE = 2_400_000_000  # nanoseconds: the least time from a draw to its epoch
 TREASURY = "65535:0"
 MOVED = ("posted", "held", "released", "lapsed")
 PAYMENTS = ("transfer", "issue", "redeem", "accept", "refuse", "lapse")
@@ -700,12 +701,17 @@ class Judge:
         elif c["status"] == 200 and a.get("status") == "committed":
             self.check("P4 G1", self.same(e, a) and ("transfer" not in a or contents("transfer", a["transfer"]) == contents(e["kind"], e)), f"{a}, but the log has {e}", c)
 
+    @functools.cached_property
+    def first_private(self) -> float:
+        """The lowest position whose receipt was of a later protocol than 3."""
+        return min((c["answer"]["position"] for c in self.calls if c["op"] == "receipt" and c["status"] == 200 and c["answer"]["version"] > 3), default=float("inf"))
+
     def may_withhold(self, e: dict, processor: int) -> bool:
-        """Whether an entry is another's, and may be of protocol 3. Only upgrade has that, until an epoch and an eighth after its first amendment."""
+        """Whether an entry is another's, and may be of protocol 3. Only upgrade has that, until its first amendment has waited for a draw and then for that epoch."""
         if self.start["scenario"] != "upgrade" or e["processor"] == processor or e["kind"] == "lapse":
             return False
-        params = self.start["params"]
-        return e["ns"] <= self.entry(min(self.decrees))["ns"] + params["epoch_rounds"] * params["round_ns"] * 9 // 8
+        epoch = self.start["params"]["epoch_rounds"] * self.start["params"]["round_ns"]
+        return e["position"] < self.first_private and e["ns"] <= self.entry(min(self.decrees))["ns"] + epoch + max(epoch // 8, NOTICE)
 
     def receipt(self, c, query):
         a, parts = c["answer"], c["path"].split("/")
