@@ -1,6 +1,7 @@
 package epoch_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -105,5 +106,55 @@ func TestFencesAloneCutNoEpoch(t *testing.T) {
 	}
 	if f.Round != 400 || f.Stalled().Count() != 16 {
 		t.Errorf("with %d committees stalled, the epoch ended at round %d", f.Stalled().Count(), f.Round)
+	}
+}
+
+// losing plays out an epoch in which the first few committees are fenced, and have only so many members left.
+func (f *fleet) losing(committees, left int) {
+	var dead []ledger.ValidatorID
+	for _, c := range f.Plan.Committees[:committees] {
+		dead = append(dead, c.Members[left:]...)
+	}
+	f.absent = func(id ledger.ValidatorID) bool { return slices.Contains(dead, id) }
+	f.closed = func(c int) proof.SlotState {
+		if c < committees {
+			return proof.Fenced
+		}
+		return proof.Ordered
+	}
+	for number := f.Plan.Epoch; f.Plan.Epoch == number; {
+		f.quickest += len(f.roster.Fleet) / 3
+		f.step(f.roster)
+	}
+}
+
+func TestItTakesThreeCommitteesThatAreAVoteShortToCutAnEpoch(t *testing.T) {
+	t.Parallel()
+	shape := full
+	shape.EpochRounds = 400
+	roster := testnet.New(shape).Roster
+	quorum := ledger.Quorum(int(roster.Genesis.Params.CommitteeSize))
+	for _, c := range []struct {
+		committees, left int
+		cut              bool
+	}{{2, 0, false}, {3, quorum, false}, {3, quorum - 1, true}} {
+		f := newFleet(t, roster)
+		if f.losing(c.committees, c.left); (f.Round < 400) != c.cut {
+			t.Errorf("with %d committees of %d members, the epoch ended at round %d", c.committees, c.left, f.Round)
+		}
+	}
+}
+
+func TestLiarsWhoStallEveryDrawGetOneMoreForEachThatIsDue(t *testing.T) {
+	t.Parallel()
+	shape := full
+	shape.EpochRounds = 400
+	f := newFleet(t, testnet.New(shape).Roster)
+	for due := uint64(400); due <= 800; due += 400 {
+		f.losing(3, 0)
+		cutAt := f.Round
+		if f.losing(3, 0); cutAt >= due || f.Round != due {
+			t.Fatalf("two epochs ended at the rounds %d and %d, where one was due at %d", cutAt, f.Round, due)
+		}
 	}
 }

@@ -89,3 +89,28 @@ func TestARankIsThatOfTheWholeSession(t *testing.T) {
 		t.Error("a voter's thread still gives way")
 	}
 }
+
+// One that sleeps is like one that is given no processor.
+func TestAReplayThatFallsBelowItsFloorStopsGivingWay(t *testing.T) {
+	if !inOwnSession(t) {
+		return
+	}
+	if !ownsGroup() {
+		t.Skip("there are no autogroups")
+	}
+	var s Standing
+	if err := s.Become(Replaying); err != nil {
+		t.Fatal(err)
+	}
+	await := func(rank Rank, pause time.Duration) {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(pause) {
+			if got, _ := os.ReadFile(groupFile); strings.HasSuffix(string(got), fmt.Sprintf(" nice %d\n", rank)) {
+				return
+			}
+		}
+		t.Fatalf("the group does not get the rank %d", rank)
+	}
+	await(Replaying, 0)
+	await(Voting, 2*interval)
+	await(Replaying, 0)
+}
