@@ -78,6 +78,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [A quarter of the fleet catches up on 40 GB](forty-gigabytes.md): coded profiles on 120 validators, among sources that lie and crawl.
 - [One budget for all that is not live work](one-budget.md): half of the idle cores, shared among coding, serving, backfill and the scrub; a replay gives way by its priority, and not by a pace.
 - [A returning region, and why it did not vote](returning-regions.md): its validators took one another's word for having caught up; a replay now keeps a proved height ahead, and reads ahead.
+- [What a return cost payers](what-returns-cost-payers.md): replayers never gave way, and a leader counted its whole backlog for every booking.
 - [One fetcher, whose callers only ask and judge](one-fetcher.md): it ranks sources by verified bytes, and bounds the bytes under way.
 - [What a returning validator costs the voters](returning.md): it skips what it missed, asks for less at a time, and halves its pace on a crowded machine.
 - [Starting again in seconds, and within the same memory](quick-starts.md): a bookmark and the log's recorded changes replace executing it again.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-10. Commit: 729f5c96. Status: current.
 
+*What a restart cost payers [is explained and mended](what-returns-cost-payers.md).*
+
 **Problem.** In [the second run on 960 validators](pressure.md), a region of 240 that had been cut off for 30 s did not vote for over a minute. Of 288 that were restarted, 225 did not vote after 25 s.
 The suspects were [the budget](one-budget.md), the low priority and [the fetcher](one-fetcher.md), all of which were new. That run had a trace of every fetched block, and a sample of every machine for each second.
 

@@ -77,7 +77,7 @@ Now 84 to 91% do. By itself that cut the thaw from 1.95 to 1.13 s, and the thawe
 Sources on the machine are judged by whether the replay runs dry. Their answers' times would mostly measure the replayer's own low priority.
 The cost is up to 1.9 s in every ten beside a source that is useless and does not say so.
 
-**Replays never gave way.** Their floor was a third of a core, which is all that a validator gets here. Lowering it gained about 0.2 s more, which is within the noise of one run. [One machine confirmed it](README.md#the-validator), and gave the floor its present form.
+**Replays never gave way.** Their floor was a third of a core, which is all that a validator gets here. Lowering it gained about 0.2 s more, which is within the noise of one run. [One machine confirmed it](what-returns-cost-payers.md), and gave the floor its present form.
 
 **Deaths after a draw** left five committees without a quorum for a whole epoch, and about as many with no vote to spare. From protocol 6 on, three such committees cut the epoch short, as a stopped lane does.
 The rule's bound on liars is unchanged, and the model of epochs already allows a cut at any time. The scenario `lost-quorums` aims at it: of 160 new seeds, 46 cut an epoch and none failed.

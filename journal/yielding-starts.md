@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: 6aeb7f83. Status: current.
 
+*The least share of a core now [rises from nothing](what-returns-cost-payers.md).*
+
 **Problem.** When nine of every 30 validators restarted, each loaded for 12 s at 0.55 core, beside three voters on two cores.
 The p99 went [from 0.9 to 3.5 s](past-runs.md#results-45-to-47).
 

@@ -3,7 +3,7 @@ package load
 import "github.com/tidewater-ledger/tidewater/ledger"
 
 // The backlog is asked for with every booking and, while slots are late, at every step. If each bundle were looked at each time, a
-// leader would be the slower the further behind it was, and never recover.
+// leader would be the slower the further behind it was, and never recover. See journal/what-returns-cost-payers.md.
 
 // tally remembers what batches add to the backlog. It holds until the next seal, which spends bundles.
 type tally struct {
