@@ -29,6 +29,7 @@ end() {
 small() { "$program" bench "${shape[@]}" "${load[@]}"; }
 large() { "$program" bench "${shape[@]}" "${load[@]}" --committee-size 30 --round 200ms; }
 gateways() { "$program" bench --processors 60 --accounts 15000000 "${load[@]}" --via http; }
+holds() { "$program" bench "${shape[@]}" "${load[@]}" --committee-size 4 --holds --terms; }
 million() { "$program" bench "${shape[@]}" "${load[@]}" --committees 1 --committee-size 4 --rate 1000000 --duration 10s; }
 highest() { (cd "$root" && PROGRAM=$program scripts/rate.sh 4000000 10s); }
 
