@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -110,12 +111,25 @@ func (c *tokenRevokeCommand) confirm(ctx context.Context, ids []ledger.User) (po
 		return 0, err
 	}
 	for _, id := range slices.Backward(ids) {
-		var answer api.Revoked
-		request := api.Revocation{TokenID: id.String(), Processor: c.Processor}
-		if err := caller.Post(ctx, api.RevocationsPath+"?wait="+c.Wait.String(), request, &answer); err != nil {
+		at, err := c.tell(ctx, caller, id)
+		if err != nil {
 			return 0, err
 		}
-		position = max(position, answer.Position)
+		position = max(position, at)
 	}
 	return position, nil
+}
+
+// tell gives a gateway that does not know the token the time to read its file, since the token may be new.
+func (c *tokenRevokeCommand) tell(ctx context.Context, caller *api.Caller, id ledger.User) (position uint64, _ error) {
+	const tries, pause = 10, 200 * time.Millisecond
+	request := api.Revocation{TokenID: id.String(), Processor: c.Processor}
+	for try := 1; ; try++ {
+		var answer api.Revoked
+		err := caller.Post(ctx, api.RevocationsPath+"?wait="+c.Wait.String(), request, &answer)
+		if p, _ := errors.AsType[*api.Problem](err); p == nil || p.Field != "token_id" || try == tries {
+			return answer.Position, err
+		}
+		time.Sleep(pause)
+	}
 }
