@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -193,14 +194,8 @@ func TestAGatewayThatCannotCountStrangersTakesNone(t *testing.T) {
 // The repeats are one stranger. Such a list has as much room as one whose key has been replaced.
 func TestAStolenTokenCannotTakeTheLastRoomOfAListOfRepeats(t *testing.T) {
 	simulate(t, "", func(t *testing.T, n simulated) {
-		thief, entries := n.Client(0, client.Options{}), make([]ledger.Entry, ledger.FirstRevocations-ledger.FreshRevocations)
-		for i := range entries {
-			entries[i] = ledger.Revocation(0, client.NewKey(), ledger.User{1})
-		}
-		_, err := thief.Commit(t.Context(), entries...)
-		must(t, err)
-		must(t, thief.Close())
-		_, err = tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay)
+		listRepeats(t, n, ledger.FirstRevocations-ledger.FreshRevocations)
+		_, err := tokens.Add(n.Dir.GatewayGrants(0), "stolen", tokens.Pay)
 		must(t, err)
 		g := n.ready(t, 0, gateway.Config{})
 		revoke := func(id ledger.User) error {
@@ -213,4 +208,34 @@ func TestAStolenTokenCannotTakeTheLastRoomOfAListOfRepeats(t *testing.T) {
 		must(t, err)
 		must(t, revoke(grants[len(grants)-1].ID()))
 	})
+}
+
+// A new key gets no more room if a thief has left this much. Requests that come together all see it.
+func TestAStolenTokenCannotTakeTheLastRoomWithManyRequestsAtOnce(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		listRepeats(t, n, ledger.FirstRevocations-ledger.FreshRevocations-1)
+		g := n.ready(t, 0, gateway.Config{})
+		var requests sync.WaitGroup
+		for i := range byte(20) {
+			request := api.Revocation{TokenID: ledger.User{2, i}.String(), Processor: new(ledger.ProcessorID)}
+			requests.Go(func() { _ = g.Caller.Post(t.Context(), api.RevocationsPath+"?wait=1m", request, new(api.Revoked)) })
+		}
+		requests.Wait()
+		owner := n.Client(0, client.Options{})
+		must(t, owner.Acquire(t.Context()))
+		if room, err := owner.RoomToRevoke(t.Context()); err != nil || room < ledger.FreshRevocations {
+			t.Errorf("the list has room for %d: %v", room, err)
+		}
+	})
+}
+
+// listRepeats is a thief with the key, who revokes one made-up token many times.
+func listRepeats(t *testing.T, n simulated, times int) {
+	thief, entries := n.Client(0, client.Options{}), make([]ledger.Entry, times)
+	for i := range entries {
+		entries[i] = ledger.Revocation(0, client.NewKey(), ledger.User{1})
+	}
+	_, err := thief.Commit(t.Context(), entries...)
+	must(t, err)
+	must(t, thief.Close())
 }

@@ -64,13 +64,14 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 }
 
 // checkRoomForStranger keeps the list's last room, which is all that a replaced key gets, for tokens that a file names. Counting
-// strangers does not, since a thief with the key can fill the list with repeats of one.
+// strangers does not, since a thief with the key can fill the list with repeats of one. Each gateway may take tokens.MaxStrangers
+// before it sees the room shrink, so it stops at half of the list: the last room then outlasts seven gateways in one stall.
 func (s *Service) checkRoomForStranger(ctx context.Context) error {
 	if s.IsLearning() { // it cannot count those that the log has
 		return call.Learning()
 	}
 	room, err := s.Client.RoomToRevoke(context.WithoutCancel(ctx)) // even the shortest wait takes the request
-	if err == nil && room <= ledger.FreshRevocations {
+	if err == nil && room <= ledger.FirstRevocations/2 {
 		return api.Problemf(api.InvalidParameter, "this gateway does not know the token, and the log's list has room for only %d more; "+
 			"ask a gateway whose token file has it", room).At("token_id")
 	}
