@@ -86,6 +86,11 @@ We first asked for members that leaders had reported missing. A committee that l
 
 **What did not help.** After deaths, validators make 17,000 subscriptions in 200 ms, many on new connections. Leaving those to be made on demand gave 2.5 s against 1.36 in the fifth run's second deaths. Twelve more validators were still out then, so that shows only that it is no cure.
 
+## The second question for 240 machines
+
+Does the program as it ships, with no trace and with an audit, meet each target on other machines: five healthy minutes, every row of faults, the highest rate, and the 40 GB case?
+A first run of that case, with the trace, kept the p99 near 1 s. But 95% of the wiped voted only after about 150 s, none was complete after 320 s, and three machines were lost, two of them with their load's results.
+
 ## What stands in the way
 
 | Gap | The measurement | What would close it |
