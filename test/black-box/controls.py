@@ -192,7 +192,7 @@ def full_list(r):
     s.claim("T4", until(lambda: listed() == LIST - 1, 60), "every revocation of the file is logged")
     s.revoke_in_use("last")
     done = s.revoke("beyond")
-    s.claim("T4", done.returncode == 1 and str(LIST) in done.stderr.replace(",", ""), f"one more fails, and says why: {done.stderr}")
+    s.claim("T4", done.returncode == 1 and "revocations is full" in done.stderr, f"one more fails, and says why: {done.stderr}")
     s.claim("T4", s.spend("beyond", main) == 401, "the gateway whose file has it refuses that token")
     with repeating(r, *[lambda: s.spend(s.rng.choice(["first", "last"]))] * 4):
         with r.fault("with a full list, gateways and a quarter lose their disks in a blackout", "O5", "B2", "P16"):
@@ -202,6 +202,16 @@ def full_list(r):
     s.claim("T4", (count := listed()) == LIST, f"the log lists {count}")
     for g in s.c.of[2]:
         s.claim("T4", s.pays(g), f"{g.name} pays with a full list")
+    with r.fault("the operators replace the key, and a quarter and a standby lose their disks", "O2", "P16"):
+        r.net.tool("keygen", "processor", "processor-2", "--dir", s.path("new"), *s.genesis)
+        s.enact("--rekey-processor", s.path("new/descriptor.json"), through=s.c.of[3][0], wait=False)
+        for g in s.c.of[2]:
+            g.kill()
+            g.command += ["--former-key-file", g.flag("--key-file")]
+            set_flag(g, "--key-file", s.path("new/processor-processor-2.key"))
+        each(r.quarter() + s.c.of[2][-1:], Process.wipe)
+    s.revoke_in_use("beyond")
+    s.dead(s.owner, "once the key is replaced")
 
 
 @scenario(epoch="4s", shape="2x4", rate=LIGHT)
