@@ -133,3 +133,20 @@ The first try, at 2 s rounds and 2,000 a second, overloaded the machine. `85fe40
 26 s, but had not stopped by the limit of 130 s; `fb99a24` had not finished its audit. The guess had been that such a rate costs
 nothing. But 60 processors cut it into many short bundles, whose signatures all 960 check: in profiles of 42 validators at 4 s
 rounds, that took 32% of the time, and BLS 35%.
+
+## From `c7b185c` to `f4d771b`
+
+Commit f4d771b alternated with c7b185c, three times, on one virtual machine with 32 AMD EPYC cores and nothing else to do. Validators, gateways and the load shared it.
+Every answer agreed with an audit. The load of c7b185c left out `--portable`, and its history was not coded.
+
+    tidewater bench --processors 60 --accounts 15000000 --rate 200000 --duration 15s --drain 15s --audit --cost --portable FLAGS...
+
+| p99, ms | Flags | f4d771b | c7b185c |
+|---|---|---|---|
+| 28 validators | | 130, 142, 138 | 120, 124, 120 |
+| The same, through gateways | `--via http` | 280, 275, 333 | 245, 195, 166 |
+| 120 validators, which fill the machine | `--committee-size 30 --duration 20s` | **1,701, 1,188, 1,399** | 1,157, 592, 536 |
+| 16 validators, and accepted holds | `--committee-size 4 --holds --terms` | 497, 442, 633 | 661, 435, 534 |
+| 4 validators at a million a second | `--committees 1 --committee-size 4 --rate 1000000 --epoch 15s --duration 30s` | 371, 302, 356 | 2,019, 535, 648 |
+
+A validator used 4 to 20% more CPU than c7b185c's. Where no core is spare, as with 120, that about doubles the wait.
