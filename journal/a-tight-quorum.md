@@ -7,7 +7,7 @@ Date: 2027-01-08. Commit: 988623d. Status: current.
 ## The problem
 
 With 288 of 960 gone, a seal needs 95% of those that are left, and a committee all of them. The cost model gave a death a third of its real cost, so we traced
-every message on 240 machines. [The table of faults](../results/fleet/README.md) has the outcome.
+every message on 240 machines. [The table of faults](past-runs.md#before-credit) has the outcome.
 
 | What the traces showed | What changed |
 |---|---|

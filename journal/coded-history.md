@@ -56,7 +56,7 @@ At 960 validators, the first coder [about doubled the waits after a fault](a-tig
 | Coding rests when a block is overdue, and catches up at twice the log's speed, not four times | Not measured apart |
 | Tables are built at the start, and the collector counts them with the balances | Not measured: only fleets of over 256 have tables |
 
-[At 120 validators](../results/fleet-120/README.md) it then cost 0.02 core, about 100 ms of the healthy p99, and no more than the noise after a fault. **It has not run at 960 since.**
+[At 120 validators](past-runs.md#before-credit) it then cost 0.02 core, about 100 ms of the healthy p99, and no more than the noise after a fault. **It has not run at 960 since.**
 With 56 validators on five cores, it still about doubled the waits after faults, in three runs. The cause was not found. We took that cost, since a default that fills every disk in two months is worse.
 
 Coding only off-peak was not built. It would hide the cost from any short benchmark, and a wiped validator would have hours of whole blocks to fetch.

@@ -39,6 +39,23 @@ Rounds of 25, 50 and 100 ms gave 136, 122 and 173 ms, for 0.42, 0.26 and 0.16 of
 Results 46 taught us not to take a quarter of the fleet for the whole: two regressions showed only at 960. On one machine, a processor's flood then raised the others' p99
 by 11% with plain transfers, and by 48% with holds that lapse (`BenchmarkHostileNeighbour`).
 
+## Before credit
+
+Commit 38b4ce9 has these in `results/fleet` and `results/fleet-120`. The figures of faults are of their first 10 s.
+
+| p99 | 988623d, on 960, without coding | b0a6fb9, on 120 |
+|---|---|---|
+| Healthy | 0.59 s | 0.68 to 0.75 s; 0.61 without coding, which cost 0.02 core |
+| The seal's leader freezes | 0.94 s | 1.2 s |
+| Nine in every committee freeze; thaw | 1.3 s; 1.5 s | 1.2 s; 1.2 s |
+| They die; restart | 1.7 s; 0.9 s | 0.94 s; 0.71 s |
+| They lie | 1.15 s | 0.77 s |
+| A quarter are wiped | 1.9 s | 1.8 s |
+| A blackout of 5 s | No receipt for 16 s | With a real loss of power, first receipts 10 s after the restart |
+| 100,000 accepted holds a second | | 4.1 s |
+
+With 40 GB, on 120 validators with a core for every two, 22c4a75 had a p99 of 4.1 s after a quarter were wiped. None of those was complete after ten minutes.
+
 ## Catching up
 
 A quarter were wiped under load, among sources that lied or crawled. [The entry](catching-up-under-load.md) says what changed, and [the script](catching-up-under-load.py) is beside it.

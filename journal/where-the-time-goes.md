@@ -91,11 +91,32 @@ We first asked for members that leaders had reported missing. A committee that l
 Does the program as it ships, with no trace and with an audit, meet each target on other machines: five healthy minutes, every row of faults, the highest rate, and the 40 GB case?
 A first run of that case, with the trace, kept the p99 near 1 s. But 95% of the wiped voted only after about 150 s, none was complete after 320 s, and three machines were lost, two of them with their load's results.
 
+**The second set of machines was much slower.** Hosts took over a fifth of 26 machines' time, against five at most before, and about thirty validators did not vote while nothing was wrong.
+Faults then cost up to 7.9 s. We ran 537f0ad there at once, and it took up to 17 s. Replacing the worst 24 helped only in part, since hosts' load moves. [The results](../results/fleet/README.md) have every run.
+
+| 8de303f on those machines: half of the voters / 90% / the last, in ms | Healthy, for 290 s | Nine of thirty frozen, for 20 s |
+|---|---|---|
+| The batches have come, in the typical block | 49 / 102 / 305 | 63 / 129 / 616 |
+| The draft has come | 245 / 264 / 398 | 806 / 834 / 1,095 |
+| The endorsement has come | 328 / 345 / 479 | 1,257 / 1,281 / 1,441 |
+| The seal has come | 393 / 411 / 639 | 1,373 / 1,396 / 1,762 |
+| The same, in the slowest 1% of blocks | 685 / 706 / 1,707 | 3,534 / 3,555 / 3,663 |
+| The median machine computes; sends; is taken by its host; is idle | 40%; 19%; 5%; 35% | 25%; 18%; 5%; 49% |
+| The tenth of the machines that is last most often has this share of the last 1% of places; and hosts take this much of it | 66%; 29% | 78%; 36% |
+
+In that freeze the median machine was half idle, while the endorsement took 450 ms in place of 83. So it is the tail, and a header should not have to wait for it.
+Seven of the twelve new leaders in those faults came because a sound one was "long slower than the leaders before it".
+
+The 40 GB case missed every target there. Shards flowed at about 7 MB a second to each of the wiped, while the median machine was a quarter idle, and the waits peaked when the wiped began to vote.
+Its audits gave up on coded blocks, and we had too little time left to finish another. We did not find out whether they starved behind the repairs, as we suspect.
+
+One mistake was ours: we cut a region off 35 s after a restart, when 162 validators did not vote yet. That was beyond any promise, and we ran the row again by itself.
+
 ## What stands in the way
 
 | Gap | The measurement | What would close it |
 |---|---|---|
-| Healthy, 0.6 s against 0.55 | 155 ms from a block's batches to its draft | Heights that overlap. An unsafe emulation gained 66 to 107 ms. It changes the seal's locks, and receipts |
+| Healthy, 0.6 to 0.7 s on quiet hosts against 0.55 | 155 ms from a block's batches to its draft | Heights that overlap. An unsafe emulation gained 66 to 107 ms. It changes the seal's locks, and receipts |
 | Deaths and lies, 1.4 to 2.6 s against 1 and 1.2 | The leader is replaced after 510 ms. Its successor's first two heights take 400 to 700 ms each, since routes are mended only then and nothing was executed ahead | A second route that is kept ready, at the cost of connections |
 | The same | One slow member of a committee of exactly twenty held a header for 962 ms. Voters then replaced a sound leader for being slower than those before it, which cost a second more | [A committee's own commit](nine-down-on-slow-hosts.md#a-committees-own-commit-was-not-built). Excusing the leader would excuse a liar too, whose friends need only stay away |
 | The rate, 446,000 against 600,000 | 7% of the cores are idle | A cheaper transfer, which needs a format that hashes each entry once |
