@@ -239,6 +239,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [The last fixes, as a tester met them](testing-the-last-fixes.md): a checkpoint that was cut within a chunk; shared old blocks held.
 - [Commas, revocations, returns and limits, as a tester met them](testing-the-edge.md): a stray comma changed an account or a key, and a token could take a new key's room to revoke.
 - [Five replaced checks, and the late fixes of revocations and commas](testing-the-late-fixes.md): requests that came together took a new key's room, and one check asks less of `/status`.
+- [The promises of protocol 6, checked under faults](checking-protocol-6.md): no payment was lost, but repeats filled the list of revocations, and a gateway takes more memory than was promised.
 - [Cut epochs, replays, the backlog and the floor, as a tester met them](testing-cuts-and-replays.md): no wrong answer, and four tests that were missing.
 
 ## Superseded, and history
