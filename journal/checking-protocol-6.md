@@ -16,7 +16,7 @@ The list is [the black-box check's](../test/black-box/PROMISES.md). It gained 17
 | Probes waited 6 to 13 s, where the bound is about 6 s | Six scenarios on a busy shared disk, bf1c4279 | Five of the six stalled at a moment that another network shared. All held with their folders in memory, five of them with the same program and seed. We did not time the disk, so the cause is inferred |
 | A probe waited 21 s after a blackout, beyond the bound | `full-list`, while a CI ran on its two cores | It held with the same program and seed after that CI |
 
-Three checks were changed after they failed. [Two had a second reading](testing-the-late-fixes.md). The third had none: `full-list` looked for the number 16,384 in a refusal that now says that the list is full.
+Three checks were changed after they failed. [Two had a second reading](testing-the-late-fixes.md). In the third, `full-list` looked for the number 16,384 in a refusal that now says that the list is full. A second reader found it as strict: it still needs the failure and its cause, and the next claims count the list.
 Our first test of the seal leader's wait was empty, since no committee of under 10 ever takes it. A build with one more line of log showed that 3 × 10 does.
 
 ## What held, on ec6e8769
