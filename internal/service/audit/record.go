@@ -49,12 +49,16 @@ var errOutput = errors.New("cannot write")
 
 // checkDebits looks at the balance of each payer in the last block. It has a loop of its own so that
 // the cache misses overlap: taken one at a time, they cost more than execution.
+// If a book has closed accounts, an overdraft that looks like their mark is left to settle, where the state counts the marks.
 func (a *auditor) checkDebits(debits []debit) error {
-	balances := a.state.AllBalances()
+	balances, books := a.state.AllBalances(), a.state.Books()
 	parts := slices.Collect(slices.Chunk(debits, 4096))
 	first := make([]int, len(parts))
 	cores.Each(len(parts), func(i int) {
-		first[i] = slices.IndexFunc(parts[i], func(d debit) bool { return balances[d.Processor.Book()][d.Index] < 0 })
+		first[i] = slices.IndexFunc(parts[i], func(d debit) bool {
+			balance := balances[d.Processor.Book()][d.Index]
+			return balance < 0 && (balance != ledger.ClosedBalance || books.Of(d.Processor).Closed == 0)
+		})
 	})
 	for i, at := range first {
 		if at >= 0 {

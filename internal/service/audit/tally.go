@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -37,11 +35,7 @@ func (a *auditor) tallyOf(b *proof.Block) *tally {
 	}
 	entries := b.Header.Position - b.Before()
 	t.uses, t.debits = make([]use, 0, entries), make([]debit, 0, entries)
-	closed := map[ledger.Account]bool{}
 	b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
-		if l.Outcome == ledger.Closed {
-			closed[l.From] = true
-		}
 		if l.Position <= t.sums.Position {
 			t.count(l)
 			a.exports.format(&t.rows, l)
@@ -50,9 +44,6 @@ func (a *auditor) tallyOf(b *proof.Block) *tally {
 			}
 		}
 	})
-	if len(closed) > 0 { // their balances are a mark by the end of the block
-		t.debits = slices.DeleteFunc(t.debits, func(d debit) bool { return closed[d.Account] })
-	}
 	t.dealt = a.keys.salt.deal(t.uses)
 	return t
 }

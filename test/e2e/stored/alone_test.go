@@ -68,6 +68,7 @@ func TestFixturesHaveTheirHardCases(t *testing.T) {
 			"amended": len(receipt.Proof.Amendments) > 0,
 			"killed":  withBlock == 0 && committed >= ledger.Quorum(len(noted.Validators)),
 
+			"restarted":          receipt.Position > ledger.PositionStep && len(matches(dir.ValidatorData(3), "given-up-1", "log", "*")) > 0,
 			"rare-files":         len(matches(side(dir, "restoring"), "tentative")) > 0,
 			"all-files-founded":  len(receipt.Proof.Amendments) == 0 && checkpointed > 0,
 			"all-files-switched": len(receipt.Proof.Amendments) == 1 && checkpointed > 0,

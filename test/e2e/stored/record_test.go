@@ -37,6 +37,7 @@ func recordAll(t *testing.T) {
 	record(t, "amended", brisk, (*recording).amend, (*recording).stop)
 	record(t, "killed", nil, func(*recording) {}, (*recording).losePower)
 	record(t, "coded", append(brisk, "--committees", "4", "--keep", "1s"), (*recording).drop, (*recording).stop)
+	record(t, "restarted", brisk, (*recording).restartByOrder, (*recording).stop)
 	record(t, "rare-files", brisk, (*recording).leaveRareFiles, (*recording).stop)
 	record(t, "all-files-founded", brisk, (*recording).leaveSideFiles, (*recording).stop)
 	record(t, "all-files-switched", append(brisk, "--protocol", fmt.Sprint(ledger.LatestProtocol-1)), (*recording).switchProtocol, (*recording).stop)
