@@ -11,7 +11,7 @@ import (
 // runs the network until Upgrade.
 func StartOld(t testing.TB, protocol ledger.Protocol, flags ...string) *Network {
 	t.Helper()
-	return StartProgram(t, Released(t, "537f0ad"), append(flags[:len(flags):len(flags)], fmt.Sprint("--protocol=", protocol))...)
+	return StartProgram(t, Released(t, OfProtocol5), append(flags[:len(flags):len(flags)], fmt.Sprint("--protocol=", protocol))...)
 }
 
 // Upgrade stops the network, and resumes it with this release under the same protocol. URLs and tokens stay as they are.

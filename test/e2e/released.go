@@ -12,8 +12,12 @@ import (
 	"github.com/gofrs/flock"
 )
 
-// Previous is the release from which a network can be upgraded one program at a time.
-const Previous = "537f0ad"
+const (
+	// Previous is the release from which a network can be upgraded one program at a time.
+	Previous = "5151f1b8"
+	// OfProtocol5 is the last release that knew no later protocol, and the last that made payments under earlier ones.
+	OfProtocol5 = "537f0ad"
+)
 
 // Released returns the path of the tidewater program of an earlier commit, such as Previous. It builds the program once
 // from the repository's history, and keeps it under bin. It skips the test in a tree that lacks that history.

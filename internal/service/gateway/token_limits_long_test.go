@@ -148,7 +148,7 @@ func TestATokenCanBeBarredFromIssuing(t *testing.T) {
 
 func TestALimitedTokenPaysNoPartOfAFileAndNothingAtThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	program := e2e.Released(t, e2e.Previous)
+	program := e2e.Released(t, e2e.OfProtocol5)
 	b := startBanks(t, "--protocol=5")
 	first := &b.Gateways[0]
 	add := []string{"token", "add", "till", "--scopes=pay", "--token-file", b.Dir.GatewayGrants(0)}

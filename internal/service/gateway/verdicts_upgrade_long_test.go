@@ -17,7 +17,7 @@ import (
 // The older gateway's directory lacks a bank that the newer one's has.
 func TestAGatewayOfThePreviousReleaseKeepsToTheSameVerdicts(t *testing.T) {
 	t.Parallel()
-	program := e2e.Released(t, e2e.Previous)
+	program := e2e.Released(t, e2e.OfProtocol5)
 	b := startBanks(t, "--protocol=5")
 	previous := b.Gateways[0]
 	previous.Command = slices.Concat([]string{program}, previous.Command[1:])

@@ -142,11 +142,11 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	c.Run("audit", "--file", c.path("backup.raw")).Must(t)
 }
 
-// Validators 0 to 6 are the archives of a network of protocol 3, which the previous release runs. After the switch, the earlier blocks stay
+// Validators 0 to 6 are the archives of a network of protocol 3, which an earlier release runs. After the switch, the earlier blocks stay
 // with them, and the later ones are coded. An amendment needs enough of both.
 func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
 	t.Parallel()
-	founder, flags := e2e.Released(t, e2e.Previous), append(slices.Clip(sixteen), "--reserves", "1", "--protocol", "3")
+	founder, flags := e2e.Released(t, e2e.OfProtocol5), append(slices.Clip(sixteen), "--reserves", "1", "--protocol", "3")
 	c := &changer{Network: e2e.StartProgram(t, founder, flags...), t: t, dir: t.TempDir()}
 	setAll := func(validators []devnet.Validator, old, setting string) {
 		for _, v := range validators {

@@ -26,7 +26,7 @@ import (
 
 var maxWait = flag.Duration("max-wait", 0, "how long a transfer may wait during an upgrade; only a quiet machine can be held to it")
 
-// upgrader takes a local network from the previous release to this program, by docs/operate/upgrading.md.
+// upgrader takes a local network from an earlier release to this program, by docs/operate/upgrading.md.
 type upgrader struct {
 	*changer
 	old string
@@ -107,9 +107,9 @@ func (u *upgrader) verifies(file string, version ledger.Protocol) {
 	}
 }
 
-// foundOld has the previous release found a network. A committee of seven has slack with one old program in it, so one can be forgotten.
-func foundOld(t *testing.T) (*upgrader, *load) {
-	old := e2e.Released(t, e2e.Previous)
+// foundOld has an earlier release found a network. A committee of seven has slack with one old program in it, so one can be forgotten.
+func foundOld(t *testing.T, commit string) (*upgrader, *load) {
+	old := e2e.Released(t, commit)
 	n := e2e.StartProgram(t, old, "--committees", "1", "--committee-size", "7", "--processors", "2", "--accounts", "200", "--epoch", "3s")
 	u, load := &upgrader{&changer{Network: n, t: t, dir: t.TempDir()}, old}, startLoad(t, n)
 	u.keepReceipt(load)
@@ -136,13 +136,26 @@ func (u *upgrader) judgeWaits(load *load, stage string) {
 
 func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 	t.Parallel()
-	u, load := foundOld(t)
-	present := e2e.Binary(t)
+	for _, commit := range []string{e2e.Previous, e2e.OfProtocol5} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			if u, load := foundOld(t, commit); u.Genesis.Protocol < ledger.LatestProtocol {
+				u.switchProtocol(load)
+			} else {
+				u.replacePrograms(load, &u.Validators[1], func() {})
+				load.finish(0, 1, 6)
+			}
+		})
+	}
+}
+
+func (u *upgrader) switchProtocol(load *load) {
+	t, present := u.t, e2e.Binary(u.t)
 	wavering, crashing, straggler := &u.Validators[1], &u.Validators[2], &u.Validators[6]
 
 	submit := u.approve("switch", "--protocol", fmt.Sprint(ledger.LatestProtocol))
 	u.refuses("an old operator", "amend", "approve", u.path("switch.json"), "--genesis", u.Dir.Genesis(), "--key", u.Dir.OperatorKey(0))
-	u.replacePrograms(load, submit, wavering)
+	u.replacePrograms(load, wavering, func() { u.refused(submit, errors.New("upgrade or start validators [5 6]")) })
 	founded := u.Genesis.Protocol
 	u.await(straggler.ID, "say what it knows", func(s *validator.Status) bool { return s.Protocol == founded && s.LatestProtocol == founded })
 	u.await(0, "say what it knows", func(s *validator.Status) bool {
@@ -180,12 +193,12 @@ func TestTheProtocolIsSwitchedUnderLoad(t *testing.T) {
 
 // replacePrograms forgets the last validator and the authority's gateway. One of each kind goes back for a while, on a folder
 // that this program has written to.
-func (u *upgrader) replacePrograms(load *load, submit []string, wavering *devnet.Validator) {
+func (u *upgrader) replacePrograms(load *load, wavering *devnet.Validator, withTwoOld func()) {
 	present := e2e.Binary(u.t)
 	for i := range u.Validators[:5] {
 		u.upgrade(&u.Validators[i], present)
 	}
-	u.refused(submit, errors.New("upgrade or start validators [5 6]"))
+	withTwoOld()
 	u.upgrade(&u.Validators[5], present)
 	u.upgrade(wavering, u.old)
 	u.upgrade(wavering, present)

@@ -25,7 +25,7 @@ func TestAFolderTurnsAwayAllButThePreviousRelease(t *testing.T) {
 	for _, commit := range []string{"c7b185c", "e0575b3"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			old, previous := e2e.Released(t, commit), e2e.Released(t, e2e.Previous)
+			old, previous := e2e.Released(t, commit), e2e.Released(t, e2e.OfProtocol5)
 			dir := devnet.Dir(testdisk.Unpack(t, filepath.Join("testdata", commit, "clean.zip")))
 			n := revive(t, dir, notesIn(t, dir))
 			n.Stop()
