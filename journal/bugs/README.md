@@ -386,3 +386,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [W12: a repeated rotation was told conflict](bug-w12-repeated-rotation.md): a logged rotation to the same key is the same rotation.
 - [W12a: an amendment that had been refused once was refused for good](bug-w12a-a-refusal-that-stuck.md): the command tries again under a fresh key.
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt. Offline, nothing can refuse an abandoned seal that f+1 faulty keys have finished.
+- [820: a recall at a closed account failed every audit](bug-820-recall-at-a-closed-account-fails-every-audit.md)
+- [834: what a restart order gave up failed audits, and was exported](bug-834-lost-blocks-fail-audits.md)

@@ -50,6 +50,11 @@ func (a *auditor) replay(ctx context.Context) error {
 		case a.done() && (err == nil || errors.Is(err, errSurveyDue) || errors.Is(err, errSurveyed)):
 		case errors.As(err, &fault) && fault.source != nil && fault.source.Reject(fault.Origin):
 			a.report.Warnings = append(a.report.Warnings, fault.Error())
+		case errors.As(err, &fault) && fault.source != nil && a.network != nil: // the blocks before it may be the ones that are not of the log
+			if a.network.survey(ctx) == nil {
+				return cmp.Or(a.checkReadKept(), err)
+			}
+			return err
 		case errors.Is(err, errSurveyDue):
 			if err := a.survey(ctx); err != nil {
 				return err
@@ -179,16 +184,25 @@ func (a *auditor) begin(ctx context.Context) error {
 	return nil
 }
 
+// survey asks all validators, until so many have answered that a restart order could not be hidden.
 func (a *auditor) survey(ctx context.Context) error {
-	if a.began {
-		if err := sleep(ctx, pollEvery); err != nil {
+	for again, giveUp := a.began, time.Now().Add(a.Patience); ; again = true {
+		if again {
+			if err := sleep(ctx, pollEvery); err != nil {
+				return err
+			}
+		}
+		if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
 			return err
+		} else if err := a.weighSurvey(); err != nil {
+			return err
+		} else if a.network.informed() || a.makesDoWithSurvivors() {
+			a.surveyed = time.Now()
+			return nil
+		} else if !a.Follow && time.Now().After(giveUp) {
+			return errUninformed
 		}
 	}
-	if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
-		return err
-	}
-	return a.weighSurvey()
 }
 
 func (a *auditor) weighSurvey() error {
@@ -266,10 +280,12 @@ func (a *auditor) checkAgain(b *proof.Block, height uint64, before *proof.Header
 // compareHeads sets the heads that validators have proved against one another, and against the last block that was read. If the
 // leading one is sealed by a later roster than that block, it is returned: nothing shows yet that retired keys did not seal the block.
 //
-// A head that the latest roster has retired is ignored. Of two rosters that part ways, either may be the true one, so that is an error.
+// A head that the latest roster has retired or given up is ignored. Of two rosters that part ways, either may be the true one, so that is an error.
 func (a *auditor) compareHeads() (ahead *head, err error) {
 	leading, heads := a.network.provedHeads()
-	if leading == nil && a.began && !a.state.Roster().DescendsFrom(a.Trust.Roster) {
+	if err := a.checkReadKept(); err != nil {
+		return nil, err
+	} else if leading == nil && a.began && !a.state.Roster().DescendsFrom(a.Trust.Roster) {
 		return nil, fmt.Errorf("%w: no validator shows a block of the anchor's roster", ErrUnavailable)
 	} else if leading == nil {
 		return nil, nil

@@ -34,7 +34,11 @@ type heard struct {
 	since   canon.Hash           // the anchor's header
 	lowest  map[contact]uint64   // each one's lowest claim that the log ends
 	heads   map[canon.Hash]*head // the highest that each roster was shown to have sealed
-	// leading is the head of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
+	// shown has the roster of each who answered the last survey.
+	shown map[contact]*ledger.Roster
+	// standing has the heads that no restart order has given up.
+	standing []*head
+	// leading is that of the latest roster. Retired keys can seal a log of any length, so a higher one does not lead.
 	leading *head
 }
 
@@ -73,11 +77,11 @@ func (n *Network) forgetEnds() {
 	clear(n.lowest)
 }
 
-// provedHeads returns the leading head, which is nil if no validator has shown a block, and all of them.
+// provedHeads returns the leading head, which is nil if no validator has shown a block, and all that stand.
 func (n *Network) provedHeads() (*head, []*head) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.leading, slices.Collect(maps.Values(n.heads))
+	return n.leading, n.standing
 }
 
 // survey fails with ErrUnavailable if no validator answers, or if none shows a block that it claims.
@@ -86,6 +90,7 @@ func (n *Network) survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.noteRosters(claims)
 	var proving errgroup.Group
 	for _, alike := range claims { // each roster on its own, or one could hide another
 		proving.Go(func() error { return n.prove(ctx, alike) })
@@ -205,7 +210,7 @@ func (n *Network) prove(ctx context.Context, claims []claim) (failure error) {
 	}
 	// A narrow link may bring a large block from only one at a time.
 	for most := 4 * answerWait; len(unfinished) > 0; most = min(4*most, maxLeeway) {
-		if leading, _ := n.provedHeads(); leading != nil || n.proveOne(ctx, <-unfinished, leeway(most)) == nil {
+		if leading, _ := n.provedHeads(); leading != nil && n.informed() || n.proveOne(ctx, <-unfinished, leeway(most)) == nil {
 			break
 		}
 	}
@@ -231,12 +236,9 @@ func (n *Network) proveOne(ctx context.Context, c claim, most leeway) error {
 	if !c.roster.DescendsFrom(n.trusted) {
 		return fmt.Errorf("%s: %w", c.by, errBeforeAnchor)
 	}
-	h := &head{c, b}
 	if c.beats(n.heads[c.roster.Hash]) {
-		n.heads[c.roster.Hash] = h
-	}
-	if c.beats(n.leading) {
-		n.leading = h
+		n.heads[c.roster.Hash] = &head{c, b}
+		n.elect()
 	}
 	return nil
 }
