@@ -388,3 +388,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [W13: former keys forged receipts for the verifiers](bug-w13-verifiers-and-former-keys.md): mended for one that knows a later receipt. Offline, nothing can refuse an abandoned seal that f+1 faulty keys have finished.
 - [820: a recall at a closed account failed every audit](bug-820-recall-at-a-closed-account-fails-every-audit.md)
 - [834: what a restart order gave up failed audits, and was exported](bug-834-lost-blocks-fail-audits.md)
+- [1042: a resumed audit cut the only copy of some blocks out of its raw log](bug-1042-resumed-audit-cuts-its-raw-log.md)

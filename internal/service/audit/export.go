@@ -78,6 +78,9 @@ func openExports(files Files, state string, at extents) (*exports, error) {
 	if files.Raw != "" {
 		e.raw, e.seals = open(files.Raw, at.Raw, ""), open(SealsOf(files.Raw), at.Seals, "")
 	}
+	if errors.Join(errs...) == nil {
+		e.keepTail()
+	}
 	var err error
 	e.balances, err = prepareWhole(files.Balances)
 	err = errors.Join(append(errs, err)...)
@@ -141,8 +144,8 @@ func appendAccount(row []byte, a ledger.Account) []byte {
 	return append(strconv.AppendUint(row, uint64(a.Index), 10), ',')
 }
 
-// block writes a block as far as its tally goes. Whoever follows the files sees it at once.
-func (e *exports) block(b *proof.Block, t *tally) error {
+// block writes a block as far as its tally goes. Whoever follows the files sees it at once. The raw log may have it already.
+func (e *exports) block(b *proof.Block, t *tally, inRaw bool) error {
 	if err := e.begin(); err != nil {
 		return err
 	}
@@ -155,7 +158,7 @@ func (e *exports) block(b *proof.Block, t *tally) error {
 	if e.result != nil {
 		e.record(e.result, t)
 	}
-	if e.raw != nil {
+	if e.raw != nil && !inRaw {
 		repeating(b.Header.Height <= e.sent.height, e.raw, e.seals)
 		e.record(e.raw, canon.Func(b.CodeCanonical))
 		e.record(e.seals, canon.Func(b.CodeVotes))

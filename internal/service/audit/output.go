@@ -38,6 +38,7 @@ type output struct {
 	pipe        bool  // or anything else that cannot be cut back
 	uncut       bool  // so nothing is written yet
 	found, keep int64 // the lengths before and after that cut
+	tail        int64 // if not zero, the length of a file that is not cut, though it may reach beyond what is written
 	mute        bool  // it has had what is being written, which is only counted
 }
 
@@ -63,7 +64,7 @@ func openOutput(path string, keep extent) (*output, error) {
 }
 
 func (o *output) begin() error {
-	err := o.cut(o.keep)
+	err := o.cut(max(o.keep, o.tail))
 	o.uncut, o.dropped = false, 0 // what has been written meanwhile is still in the buffer
 	return err
 }
@@ -197,7 +198,7 @@ func (o *output) flush() error {
 		return err
 	}
 	named, err := os.Stat(o.file.Name())
-	if err == nil && (!os.SameFile(open, named) || named.Size() != o.written.Length-o.dropped) {
+	if err == nil && (!os.SameFile(open, named) || named.Size() != max(o.written.Length-o.dropped, o.tail)) {
 		err = fmt.Errorf("%s has been cut, added to or replaced while the audit was writing it", o.file.Name())
 	}
 	return err

@@ -21,6 +21,10 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 	if err := a.checkDebits(t.debits); err != nil {
 		return err
 	}
+	inRaw, err := a.passTail(b)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
 	if netted := a.net.observe(&b.Header, max(a.report.Position, b.Before()), last); netted || a.Entry != nil {
 		b.Each(func(_ *ledger.Bundle, l *ledger.Logged) {
 			if from, to, amount, pays := payment(l); pays && netted {
@@ -39,7 +43,7 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 	}
 	a.report.add(t)
 	a.authorityNamed = a.authorityNamed || t.authorityNamed
-	if err := errors.Join(a.exports.block(b, t), a.keys.add(t.dealt), a.keepCheckpoint(done)); err != nil {
+	if err := errors.Join(a.exports.block(b, t, inRaw), a.keys.add(t.dealt), a.keepCheckpoint(done)); err != nil {
 		return fmt.Errorf("%w: %w", errOutput, err)
 	}
 	return nil
