@@ -19,6 +19,8 @@ import (
 
 func init() { register("pay", "Pay every row of a file.", &payCommand{}) }
 
+const resultsSuffix = ".results.csv"
+
 type payCommand struct {
 	File         string   `arg:"" help:"A pain.001, or a CSV with the columns key, from, to, amount (in minor units) and optionally reference. It is safe to pay again."`
 	Results      string   `placeholder:"FILE" help:"Where to write each row's result (default: beside the file, with .results.csv added to its name)."`
@@ -47,6 +49,7 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 	if err != nil {
 		return err
 	}
+	file.Earlier = []string{c.Results, c.File + resultsSuffix}
 	failure := c.pay(ctx, file, caller)
 	summary := file.Summary()
 	if failure != nil {
@@ -56,6 +59,9 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 		return failure
 	}
 	c.Results, err = file.Save(c.Results)
+	if withheld := summary.Others[string(payfile.Withheld)]; withheld > 0 {
+		failure = errors.Join(failure, fmt.Errorf("%d rows are not sent again: earlier results show that they were turned down, and a restart order may have freed their keys", withheld))
+	}
 	if forgotten := summary.Others[string(api.Forgotten)]; forgotten > 0 {
 		failure = errors.Join(failure, fmt.Errorf("%d rows are older than the gateway's horizon, and an earlier run may have paid them; find out before you give them new keys", forgotten))
 	} else if failure == nil && summary.Posted < summary.Rows {
@@ -103,7 +109,7 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 // checkResults finds out, before anything is paid, whether the results can be written.
 func (c *payCommand) checkResults() error {
 	if c.Results == "" {
-		c.Results = c.File + ".results.csv"
+		c.Results = c.File + resultsSuffix
 	}
 	source, _ := os.Stat(c.File)
 	if target, err := os.Lstat(c.Results); err == nil && (!target.Mode().IsRegular() || os.SameFile(source, target)) {

@@ -389,3 +389,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [820: a recall at a closed account failed every audit](bug-820-recall-at-a-closed-account-fails-every-audit.md)
 - [834: what a restart order gave up failed audits, and was exported](bug-834-lost-blocks-fail-audits.md)
 - [1042: a resumed audit cut the only copy of some blocks out of its raw log](bug-1042-resumed-audit-cuts-its-raw-log.md)
+- [807: after a restart order, the guide and `pay` paid what had been rejected](bug-807-restart-order-pays-a-rejected-key.md)
+- [831: after a 413, half of a bad file was paid](bug-831-half-of-a-bad-file-is-paid.md)

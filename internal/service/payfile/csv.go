@@ -91,7 +91,16 @@ func ReadCSV(text []byte, layout Layout, batch int) (*File, error) {
 	f.first = leastWelcome(f.Rows)
 	f.request = func(start, end int) (sender, int) {
 		return func(ctx context.Context, c *api.Caller, wait time.Duration) error {
-			return f.sendJSON(ctx, c, wait, f.Rows[start:end])
+			var rows []*Row
+			for i := start; i < end; i++ {
+				if row := &f.Rows[i]; !row.Final() || row.Status == api.Forgotten {
+					rows = append(rows, row)
+				}
+			}
+			if len(rows) == 0 {
+				return nil
+			}
+			return f.sendJSON(ctx, c, wait, rows)
 		}, end - start
 	}
 	return f, nil
@@ -133,10 +142,9 @@ func checkReference(text string) error {
 	return client.CheckReference(text)
 }
 
-func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, rows []Row) error {
+func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, rows []*Row) error {
 	request, again := make([]api.Transfer, len(rows)), false
-	for i := range rows {
-		r := &rows[i]
+	for i, r := range rows {
 		again = again || r.Status == api.Pending
 		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
 	}
@@ -154,11 +162,11 @@ func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, 
 	if err != nil {
 		return err
 	}
-	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r Row) bool { return result.Key == r.Key }) {
+	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r *Row) bool { return result.Key == r.Key }) {
 		return errors.New("the gateway gave results for other keys than it was sent")
 	}
 	for i := range rows {
-		if r, result := &rows[i], &answer.Results[i]; !r.Final() || r.Status == api.Forgotten && result.Status == api.Committed {
+		if r, result := rows[i], &answer.Results[i]; !r.Final() || r.Status == api.Forgotten && result.Status == api.Committed {
 			r.Status, r.Position, r.Outcome = result.Status, result.Position, result.Outcome
 		}
 	}

@@ -52,8 +52,14 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	}
 	part := func(query string) func(start, end int) (sender, int) {
 		return func(start, end int) (sender, int) {
-			text, count := whole.Part(start, end)
-			return message{f.Rows[start : start+count], text, query}.send, count
+			from, to := start, start // a message has consecutive rows, and none that is final
+			for ; to < end && (from == to || !f.Rows[to].Final()); to++ {
+				if f.Rows[to].Final() {
+					from++
+				}
+			}
+			text, count := whole.Part(from, to)
+			return message{f.Rows[from : from+count], text, query}.send, from + count - start
 		}
 	}
 	f.request, f.inquiry = part(""), part("&only_logged=true")
@@ -70,7 +76,13 @@ type message struct {
 // rejected is the status of a transaction that is not paid. Its outcome is the standard's code for the reason.
 const rejected api.Status = "rejected"
 
+// postedInPart is the outcome of a routed payment of which the payee has taken only a part.
+const postedInPart = "posted_in_part"
+
 func (m message) send(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	if len(m.rows) == 0 {
+		return nil
+	}
 	report, _, err := c.Exchange(ctx, "/v1/iso20022/messages?wait="+wait.String()+m.query, m.text)
 	if err != nil {
 		return err
@@ -82,12 +94,10 @@ func (m message) send(ctx context.Context, c *api.Caller, wait time.Duration) er
 	for i, s := range statuses {
 		r := &m.rows[i]
 		switch {
-		case r.Final():
-			continue
 		case s.Status == "ACSC":
 			r.Status, r.Outcome = api.Committed, "posted"
 		case s.Status == "ACWC":
-			r.Status, r.Outcome = api.Committed, "posted_in_part"
+			r.Status, r.Outcome = api.Committed, postedInPart
 		case s.Status == "RJCT" && s.Reason == iso20022.Duplicate && s.Position == 0:
 			r.Status = api.Conflict
 		case s.Status == "RJCT":

@@ -1,7 +1,7 @@
 // Package payfile pays the rows of a file through a gateway.
 //
 // It keeps no state. Every row has a key that follows from the file, and the log executes a key once. So a run that is cut off
-// anywhere is finished by running it again.
+// anywhere is finished by running it again. Only after a restart order does it read the results of earlier runs.
 package payfile
 
 import (
@@ -42,9 +42,11 @@ func (r *Row) Final() bool { return r.Status != "" && r.Status != api.Pending }
 // File is rows that have all been checked.
 type File struct {
 	Rows []Row
+	// Earlier has the names under which earlier runs may have saved their results.
+	Earlier []string
 
 	batch     int           // the most rows in one request
-	first     int           // a row that must be in the first request
+	first     int           // the row with which the first request begins
 	timeLimit time.Duration // of the rows that are held
 	// request prepares the rows from start until end, or as many of them as a gateway takes at once.
 	request func(start, end int) (send sender, count int)
@@ -71,8 +73,7 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 	if f.timeLimit != 0 {
 		return r.payInWaves(ctx)
 	}
-	first := f.first - f.first%min(f.batch, firstWindow)
-	err := r.finish(ctx, askFor, func(*Row) {}, span{first, len(f.Rows)}, span{0, first})
+	err := r.finish(ctx, askFor, func(*Row) {}, span{f.first, len(f.Rows)}, span{0, f.first})
 	if len(c.Standbys) == 0 {
 		return err
 	}
@@ -128,7 +129,10 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 		return fmt.Errorf("the file pays from %s, but the gateway is processor %d's; give the --url and --token of processor %d", payer, now.Processor, payer.Processor)
 	}
 	f.began = &now.Position
-	return f.checkLimits(now.Limits)
+	if err := f.checkLimits(now.Limits); err != nil {
+		return err
+	}
+	return f.withhold()
 }
 
 func isCode(err error, code api.Code) bool {

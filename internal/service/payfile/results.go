@@ -67,7 +67,9 @@ func (f *File) Summary() Summary {
 	s := Summary{Rows: len(f.Rows), Others: map[string]int{}}
 	for i := range f.Rows {
 		r := &f.Rows[i]
-		if !r.Posted() {
+		if r.Status == Withheld {
+			s.Others[string(Withheld)]++
+		} else if !r.Posted() {
 			s.Others[cmp.Or(r.Outcome, string(cmp.Or(r.Status, unsent)))]++
 		} else if s.Posted++; f.began == nil {
 			s.BeforeUnknown = true

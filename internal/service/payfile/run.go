@@ -79,6 +79,7 @@ type run struct {
 	patience *patience
 	window   int // the most rows that may be under way, since they share one link
 	underWay int
+	welcome  bool // a gateway has answered for some row
 
 	longestPause time.Duration // a longer Retry-After ends the run
 }
@@ -115,7 +116,7 @@ func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row
 		todo = slices.DeleteFunc(todo, func(p part) bool { return p.size() == 0 })
 		if failure == nil && len(todo) > 0 {
 			start, size := todo[0].start, min(todo[0].size(), r.batch, r.window)
-			if requests == 0 || r.Answered() > 0 && requests < requestsAtOnce && r.underWay+size <= r.window {
+			if requests == 0 || r.welcome && requests < requestsAtOnce && r.underWay+size <= r.window {
 				send, count := r.request(start, start+size)
 				todo[0].start, r.underWay, requests = start+count, r.underWay+count, requests+1
 				a, wait := attempt{span: span{start, start + count}, among: r.underWay}, min(wait, r.patience.wait)
@@ -168,6 +169,7 @@ func (r *run) judge(ctx context.Context, a attempt) error {
 	if len(a.answered) > 0 {
 		r.answered.Add(int64(len(a.answered)))
 		r.patience.renew()
+		r.welcome = true
 	}
 	fitting := scaled(max(a.among, r.underWay), a.took, askFor/2)
 	switch {
@@ -178,7 +180,7 @@ func (r *run) judge(ctx context.Context, a attempt) error {
 		r.window = min(r.window, fitting, (a.among+1)/2)
 	case a.took > askFor+askFor/4:
 		r.window = min(r.window, fitting)
-	case !a.open:
+	case !a.open && len(a.answered) > 0:
 		r.window = max(r.window, fitting)
 	}
 	switch {

@@ -10,7 +10,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -37,6 +39,9 @@ func (f *File) Save(name string) (string, error) {
 	}
 	return name, durable.WriteFile(name, text, 0o600)
 }
+
+// spareSuffix matches what spareName adds.
+var spareSuffix = regexp.MustCompile(`^\.(earlier|later)(-\d+)?\.csv$`)
 
 // spareName returns the first name with a suffix at which nothing would be lost to some results.
 func spareName(name, suffix string, text []byte) (string, error) {
@@ -102,6 +107,9 @@ func among(hashes []uint64) func(uint64) bool {
 type record struct {
 	payment, result uint64
 	status          api.Status
+	position        uint64
+	outcome         string
+	keyless         bool
 	logged          bool // and final
 }
 
@@ -121,11 +129,13 @@ func readRecords(r io.Reader, visit func(record)) error {
 		} else if err != nil {
 			return err
 		}
-		key, from, to, amount, status, position, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[6], c[8]
+		key, from, to, amount, status, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[8]
+		position, _ := strconv.ParseUint(c[6], 10, 64) // it may have none
 		visit(record{
 			payment: maphash.Comparable(recordSeed, [...]string{key, from, to, amount, reference}),
 			result:  maphash.Comparable(recordSeed, [8]string(c[1:])), // a row may move to another line
-			status:  status, logged: status == api.Committed || status == rejected && position != "",
+			status:  status, position: position, outcome: c[7], keyless: key == "",
+			logged: status == api.Committed || (status == rejected || status == Withheld) && position != 0,
 		})
 	}
 }
