@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/memnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -114,7 +117,21 @@ type Gateway struct {
 	Program
 	Caller *api.Caller
 
-	disk chan struct{} // holds a value while it is in use
+	disk      chan struct{} // holds a value while it is in use
+	unreached atomic.Pointer[[]*Validator]
+}
+
+// Unreach breaks the gateway's connections, and refuses new ones to some validators until it is called again.
+func (g *Gateway) Unreach(validators ...*Validator) {
+	g.unreached.Store(&validators)
+	g.Break()
+}
+
+func (g *Gateway) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if far := g.unreached.Load(); far != nil && slices.ContainsFunc(*far, func(v *Validator) bool { return v.Address(meshPort) == address }) {
+		address = "" // where nobody listens
+	}
+	return g.Dial(ctx, network, address)
 }
 
 // StallDisk keeps the gateway from saving a seal, until the function that it returns is called. It cannot be stopped meanwhile.
@@ -131,7 +148,7 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	g.disk, c.BeforeSaving = make(chan struct{}, 1), func() { g.StallDisk()() }
 	address := g.Address(httpPort)
 	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
-	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.Dial
+	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.dial
 	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), cmp.Or(c.TokenFile, f.Dir.GatewayGrants(p)), config.RosterFileOf(f.Dir.ProcessorKey(p))
 	c.SettlementAccounts = make([]api.AccountRange, 1)
 	f.must(c.SettlementAccounts[0].UnmarshalText(fmt.Appendf(nil, "%d:0-%d", p, ledger.MaxAccounts-1)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"slices"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -13,15 +14,33 @@ import (
 // signReference is only for whoever reads the log.
 const signReference = "a tagger is deposited"
 
-// Deposit submits each tagger that is not known to be deposited with the authority's present memo key, and its sign. Call it before
-// submitting anything that a tagger has named. It waits for no seal, so that a stall holds up no request.
-func (s *Service) Deposit(ctx context.Context) error {
+// pollEvery is how often AwaitDeposit looks.
+const pollEvery = 10 * time.Millisecond
+
+// AwaitDeposit repeats Deposit until all is logged. Nothing that a tagger has named may be submitted before that: entries are
+// logged in any order, and a gateway may be lost with its key at any time.
+func (s *Service) AwaitDeposit(ctx context.Context) error {
+	for {
+		if logged, err := s.Deposit(ctx); logged || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Deposit reports whether the log has each tagger's deposit with the authority's present memo key, and its sign. It submits
+// what is missing, and waits for no seal.
+func (s *Service) Deposit(ctx context.Context) (allLogged bool, _ error) {
 	if s.Processor == ledger.Authority || s.Client.Roster().Protocol < ledger.FirstPayingProtocol { // nobody holds the authority's own
-		return nil
+		return true, nil
 	}
 	held, _, err := s.Taggers()
 	if err != nil {
-		return err
+		return false, err
 	}
 	authority := s.Client.MemoKeys(ledger.Authority)[0]
 	held = slices.DeleteFunc(held, func(t keys.Tagger) bool {
@@ -29,25 +48,26 @@ func (s *Service) Deposit(ctx context.Context) error {
 		return logged
 	})
 	if len(held) == 0 {
-		return nil
+		return true, nil
 	}
 	own, err := s.Client.OwnMemoKeys()
 	if err != nil {
-		return err
+		return false, err
 	}
 	wrappers := s.ownWrappers(own, authority)
 	if len(wrappers) == 0 { // an unsound key can hold nothing
-		return nil
+		return true, nil
 	}
 	var entries []ledger.Entry
 	attest := func(key ledger.Key, reference string) {
 		entries = append(entries, ledger.Entry{Kind: ledger.Attest, Key: key, From: ledger.Account{Processor: s.Processor}, Reference: reference})
 	}
+	allLogged = true
 	for _, t := range held {
 		deposits, sign := depositKeys(t.Public, wrappers), signKey(t.Public, authority)
 		known, err := s.Client.Known(ctx, append(deposits, sign)...)
 		if err != nil {
-			return err
+			return false, err
 		}
 		logged := slices.ContainsFunc(deposits, func(key ledger.Key) bool { return known[key].Position != 0 })
 		_, submitted := known[deposits[0]]
@@ -59,12 +79,14 @@ func (s *Service) Deposit(ctx context.Context) error {
 			attest(sign, signReference)
 		} else if logged && result.Position != 0 {
 			s.deposited.Store(sign, true)
+			continue
 		}
+		allLogged = false
 	}
 	if len(entries) == 0 {
-		return nil
+		return allLogged, nil
 	}
-	return s.submit(entries)
+	return false, s.submit(entries)
 }
 
 // submit repeats an entry that is dropped, as a sign is when it waits behind a caller's entry and that is withdrawn.

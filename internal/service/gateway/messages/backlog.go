@@ -17,7 +17,7 @@ import (
 )
 
 // A gateway that is behind the log encrypts nothing, since a memo key may have been replaced meanwhile. So a message whose wait
-// ends in a stall is queued here, and not in the client.
+// ends in a stall is queued here, and not in the client. So is one whose wait ends before its tagger's deposit is logged.
 
 // requestBytes is about what a queued message keeps besides its body.
 const requestBytes = 4096
@@ -30,16 +30,23 @@ func (x *exchange) mayEncrypt(ctx context.Context, sound []int) bool {
 	return len(x.postponed) == 0
 }
 
-// submittable returns those of the sound transactions that are to be submitted now. Copies of logged ones wait for no stall.
+// submittable returns those of the sound transactions that are to be submitted now. Copies of logged ones wait for no stall, and no deposit.
 func (x *exchange) submittable(ctx context.Context, sound []int) []int {
 	atOnce, cancel := context.WithCancel(ctx)
 	cancel()
-	if x.Client.AwaitPresentMemoKeys(atOnce) == nil {
-		return sound
+	overtime, _ := x.overtime(ctx)
+	if len(sound) > 0 && x.Client.AwaitPresentMemoKeys(atOnce) == nil {
+		if logged, err := x.escrow.Deposit(overtime); logged || err != nil { // log gives the error
+			return sound
+		}
 	}
 	_ = x.lookUp(ctx, sound, nil) // after an error, all count as new
 	fresh := x.needing(submitItself)
 	if len(fresh) == 0 || !x.mayEncrypt(ctx, fresh) {
+		return nil
+	}
+	if errors.Is(x.escrow.AwaitDeposit(overtime), context.DeadlineExceeded) {
+		x.postponed = fresh
 		return nil
 	}
 	return fresh

@@ -2,6 +2,7 @@ package messages
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -118,7 +119,9 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	if n.era.Protocol != protocol { // before a switch, old copies may not have been looked for
 		return x.log(overtime, indexes, commit)
 	}
-	if err := x.escrow.Deposit(overtime); err != nil {
+	if err := x.escrow.AwaitDeposit(overtime); errors.Is(err, context.DeadlineExceeded) {
+		return nil // they stay pending
+	} else if err != nil {
 		return err
 	}
 	const usualChain = 3 // a mark, a TxId and the payment
