@@ -26,6 +26,7 @@ type Client struct {
 	feed  chan delivery
 	// revoking has the ledger.Key under which each ledger.User is revoked. Repeats share it, since every entry takes room in the log's list.
 	revoking sync.Map
+	counted  counted
 }
 
 // Orders has a shorthand for each kind of entry. Client.Commit also takes the optional fields: a Reference, a Deadline, and Linked to make a chain.

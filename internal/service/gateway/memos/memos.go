@@ -44,6 +44,9 @@ func (k *Keyring) CheckKey() *api.Problem {
 		"use the file that tidewater keygen or rotate-key wrote, or have an amendment replace the key", k.Processor)
 }
 
+// Tag returns a hash of a text that only the holders of the present memo key's tagger can compute.
+func (k *Keyring) Tag(text []byte) canon.Hash { return k.own()[0].Tag(text) }
+
 // Encrypt gives an entry its memo. If the other party has no sound key, the memo is for this processor alone, which still
 // needs it to know the transaction again.
 func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text, subject []byte) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -68,7 +69,12 @@ func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bo
 		return err == nil && end.Kind == ledger.Accept, err
 	}
 	reason := iso20022.Undeclared()
-	refusal := s.answerEntry(ledger.Refuse, p.Position, p.Processor, &reason, 0)
-	_, _ = s.payments.CommitBy(ctx, time.Now(), []ledger.Entry{refusal}) // or else the hold lapses
+	for attempt := range uint64(2) { // the first one's key may be another entry's
+		refusal := s.answerEntry(ledger.Refuse, p.Position, p.Processor, &reason, attempt)
+		results, _ := s.payments.CommitBy(ctx, time.Now(), []ledger.Entry{refusal}) // or else the hold lapses
+		if len(results) == 0 || results[0].Position == 0 || results[0].Status == client.Committed && results[0].Outcome.Succeeded() {
+			break
+		}
+	}
 	return false, nil
 }
