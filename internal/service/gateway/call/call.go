@@ -42,3 +42,6 @@ func (u *Upload) Resolve(ctx huma.Context) []error {
 	u.Request, _ = humago.Unwrap(ctx)
 	return nil
 }
+
+// PageBytes ends a page of any kind, however few its lines. Other processors choose how long those are.
+const PageBytes = 4 << 20

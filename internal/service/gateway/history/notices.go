@@ -14,14 +14,18 @@ func noticeList(e *ledger.Entry) uint64 {
 
 // HasNotice reports whether the processor has got a notice with the accounts and the reference of an entry, after the event at a position.
 func (s *Store) HasNotice(like *ledger.Entry, after uint64) (bool, error) {
-	fits := isNoticeLike(like)
-	if at, err := s.firstAt(referenceList(like.Reference), after, true, fits); at != 0 || err != nil || after >= s.Floor() {
+	if at, err := s.NextNotice(like, after); at != 0 || err != nil || after >= s.Floor() {
 		return at != 0, err
 	}
-	if at, err := s.firstAt(noticeList(like), after, false, fits); at != 0 || err != nil {
+	if at, err := s.firstAt(noticeList(like), after, false, isNoticeLike(like)); at != 0 || err != nil {
 		return at != 0, err
 	}
 	return false, s.checkCovered(after)
+}
+
+// NextNotice returns the position of the first such notice that the processor has sent or got, or zero. It finds none beyond the horizon.
+func (s *Store) NextNotice(like *ledger.Entry, after uint64) (uint64, error) {
+	return s.firstAt(referenceList(like.Reference), after, true, isNoticeLike(like))
 }
 
 // FirstNotice returns the position of the first notice that the processor has got with the accounts and the reference of an entry, or zero.

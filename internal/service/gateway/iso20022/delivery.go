@@ -17,6 +17,8 @@ type Payment struct {
 	UETR    ledger.Key // zero if a gateway with a horizon cannot tell
 	Details Details    // none, unless it has a memo that can be read
 	Unread  bool       // it has a memo that cannot
+	// MayAnswerNothing says of a resolution that its recall is not found, but may be older than the gateway's horizon.
+	MayAnswerNothing bool
 }
 
 // ShowToPayer gives a payment the UETR that it was sent with. Its payee may know it by another, also if both are one processor,
@@ -47,6 +49,9 @@ func (p *Payment) endToEnd() string {
 func (p *Payment) header(d *Details, t *elementType) *element {
 	header := d.as("GrpHdr", t)
 	header.take("PmtTpInf", "InstgAgt", "InstdAgt") // the transaction has them
+	if p.isForeign(d.at("SttlmInf/SttlmAcct")) {    // no gateway sends that
+		header.take("SttlmInf")
+	}
 	header.fill(leaf("MsgId", deliveryPrefix+p.position()), leaf("CreDtTm", formatTime(logTime(p.Time))), leaf("NbOfTxs", "1"), assumed[0])
 	return header
 }
@@ -82,10 +87,13 @@ func (p *Payment) ShowOnlyTheLedgersAccount() {
 
 // unread tells the other party that a message lacks something.
 func (p *Payment) unread(f Family, d *Details) *element {
-	if !p.Unread && d.Empty() == p.Details.Empty() {
-		return nil
+	switch {
+	case p.Unread || d.Empty() != p.Details.Empty():
+		return leaf(layouts[f].note, "This came with a memo that the gateway cannot read, so it lacks any details that were there.")
+	case p.Details.cut:
+		return leaf(layouts[f].note, tooRepeated)
 	}
-	return leaf(layouts[f].note, "This came with a memo that the gateway cannot read, so it lacks any details that were there.")
+	return nil
 }
 
 // CreditTransfer returns the pacs.008 that tells a payee of a payment. A hold has SttlmTmReq/RjctTm, by which it must be
@@ -151,7 +159,7 @@ func (s *Scheme) PaymentReturn(returned, original *Payment) ([]byte, error) {
 	}
 	return deliver(PaymentReturn, &returned.Details, func(d *Details) ([]*element, error) {
 		e := d.as("TxInf", schema["TxInf"])
-		if err := s.refer(e, original, original.Details.text("MsgId")); err != nil {
+		if err := s.refer(PaymentReturn, e, original, original.Details.text("MsgId")); err != nil {
 			return nil, err
 		}
 		for _, stated := range e.take("RtrChain") {
@@ -167,15 +175,13 @@ func (s *Scheme) PaymentReturn(returned, original *Payment) ([]byte, error) {
 }
 
 // refer gives a transaction its payment's identifiers, amount and accounts, as the log has them. The reader knows that payment from a message.
-func (s *Scheme) refer(e *element, original *Payment, message string) error {
+func (s *Scheme) refer(f Family, e *element, original *Payment, message string) error {
 	amount, _, err := s.Currency.format(original.Amount)
 	if err != nil {
 		return err
 	}
-	var said Original
-	n := node{element: e}.quiet()
-	if (&reader{Scheme: s}).describe(&said, n); *n.fault != nil || !said.FitsLog(original) || !original.Unread && !said.FitsDetails(original) {
-		e.take("OrgnlTxRef", "RtrChain") // no gateway sends such a transaction
+	if !s.confirm(e, original) {
+		e.add(leaf(layouts[f].note, unconfirmed))
 	}
 	reference := empty("OrgnlTxRef")
 	for _, stated := range e.take("OrgnlTxRef") {

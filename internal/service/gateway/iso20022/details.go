@@ -25,6 +25,7 @@ type Details struct {
 	root    *element // nil if there are none, or they are only to be sent
 	encoded []byte   // in place of root for those, so that a message which waits keeps no tree
 	due     int64    // the ReqdExctnDt/DtTm of a pain.001, which Digest does not cover, without its header's zone; or zero
+	cut     bool     // some elements are left out, since they would pass maxTexts
 }
 
 const (
@@ -37,6 +38,8 @@ const (
 	dueEnd = 2 + 8
 	// maxDetails leaves room in a memo for encryption.
 	maxDetails = (ledger.MaxMemo - keys.MemoOverhead) / padding * padding
+	// maxTexts bounds the bytes of all texts together. A few bytes can repeat a text of the core, so a memo's size does not.
+	maxTexts = 2 * maxDetails
 )
 
 // Empty reports whether there is nothing for the other party.
@@ -167,7 +170,7 @@ func DecodeDetails(memo []byte) (Details, error) {
 	if !slices.Equal(part.children, read.children) && !part.contains(read) {
 		return Details{}, errDetails
 	}
-	for texts := []string(nil); len(data) > 1 && data[0]|data[1] != 0; {
+	for texts, room := []string(nil), maxTexts; len(data) > 1 && data[0]|data[1] != 0; {
 		if texts == nil {
 			texts = textsOf(part)
 		}
@@ -175,7 +178,12 @@ func DecodeDetails(memo []byte) (Details, error) {
 		if e, data = readElement(data, texts); e == nil {
 			return Details{}, errDetails
 		}
-		root.add(e)
+		if size := e.textBytes(); size <= room {
+			root.add(e)
+			room -= size
+		} else { // an earlier release may have sent it
+			d.cut = true
+		}
 	}
 	if d.Trimmed = d.Digest; len(data) >= dueEnd+len(d.Trimmed) {
 		d.Trimmed = cmp.Or([16]byte([]byte(data[dueEnd:][:len(d.Trimmed)])), d.Digest)
@@ -191,6 +199,14 @@ func DecodeDetails(memo []byte) (Details, error) {
 		d.root = root
 	}
 	return d, nil
+}
+
+// Bytes is about the most that the details take in a message.
+func (d *Details) Bytes() int {
+	if d.root == nil {
+		return 0
+	}
+	return d.root.written(0)
 }
 
 func (d *Details) at(path string) node { return nodeAt(d.root, "", new(*Fault)).at(path) }

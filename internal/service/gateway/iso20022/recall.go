@@ -109,11 +109,14 @@ func (s *Scheme) Notice(c Case, notice, original *Payment) ([]byte, error) {
 	}
 	return deliver(f, details, func(d *Details) ([]*element, error) {
 		e := d.as(l.transaction, l.transactionType())
-		if err := s.refer(e, original, message); err != nil {
+		if err := s.refer(f, e, original, message); err != nil {
 			return nil, err
 		}
 		e.take("TxCxlSts")
 		e.add(leaf("TxCxlSts", c.Answer), notice.unread(f, d))
+		if notice.MayAnswerNothing {
+			e.add(leaf(l.note, "This gateway cannot confirm that the payment was recalled, since that may be older than its horizon."))
+		}
 		header := branch("Assgnmt", leaf("Id", deliveryPrefix+notice.position()), leaf("CreDtTm", formatTime(logTime(notice.Time))),
 			d.at("Assgnmt/Assgnr").element, d.at("Assgnmt/Assgne").element)
 		header.fill(empty("Assgnr/Agt/FinInstnId"), empty("Assgne/Agt/FinInstnId"))

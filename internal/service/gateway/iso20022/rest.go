@@ -31,6 +31,15 @@ var names = func() map[uint16]string {
 	return all
 }()
 
+// textBytes is the length of all the texts in an element.
+func (e *element) textBytes() int {
+	size := len(e.text)
+	for _, child := range e.children {
+		size += child.textBytes()
+	}
+	return size
+}
+
 func textsOf(e *element) []string { return appendTexts(nil, e) }
 
 func appendTexts(texts []string, e *element) []string {

@@ -82,6 +82,7 @@ func (s *Scheme) entry(line *Line) (*element, error) {
 	p := &line.Payment
 	kind, note := p.Kind.String(), ""
 	if p.Returns != 0 {
+		p.Details = p.Details.within(PaymentReturn) // so it names no customer: its payment has done that
 		kind, note = "return", "Returns the payment at position "+strconv.FormatUint(p.Returns, 10)
 	} else if line.Unchecked != 0 {
 		kind, note = "unchecked", "Its sender says that it returns the payment at position "+strconv.FormatUint(line.Unchecked, 10)+", which this gateway could not check"

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // These build the elements of a message that is written. Each returns nil for what has no contents, and skips
@@ -91,6 +92,22 @@ func (e *element) appendXML(out []byte, depth int) []byte {
 		out = append(out, indent...)
 	}
 	return append(append(append(out, "</"...), e.name...), ">\n"...)
+}
+
+// written is about the most bytes that an element takes in a message, some levels below its transaction.
+func (e *element) written(depth int) int {
+	const transactionDepth, marks, escape = 3, len("<></>\n\n") + len(` Ccy="EUR"`), len("&#34;")
+	size := 4*(transactionDepth+depth) + 2*len(e.name) + marks + len(e.text)
+	valid := utf8.ValidString(e.text)
+	for i := range len(e.text) {
+		if c := e.text[i]; !valid || c < ' ' || strings.IndexByte(`<>&"'`, c) >= 0 {
+			size += escape - 1
+		}
+	}
+	for _, child := range e.children {
+		size += child.written(depth + 1)
+	}
+	return size
 }
 
 func appendEscaped(out []byte, text string) []byte {

@@ -67,13 +67,17 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 	if err != nil {
 		return nil, err
 	}
-	if n := len(earlier); n < len(page.Lines) {
+	lines, err := s.entriesOf(overtime, page.Lines[:len(earlier)], earlier)
+	if err != nil {
+		return nil, err
+	}
+	if n := len(lines); n < len(page.Lines) {
 		page.Lines, page.Through, page.More = page.Lines[:n], page.Lines[n-1].Position, true
 	}
 	end := min(cmp.Or(p.Before, p.LogTime+1)-1, p.LogTime) // the period's last moment, so a day closes on that day
 	statement := iso20022.Statement{
 		Account: p.Account, Period: fmt.Sprint(p.Since, before), Page: in.Page, Last: !page.More, Opening: opening,
-		From: call.TimeOf(min(cmp.Or(p.Since, end), end)), To: call.TimeOf(end),
+		From: call.TimeOf(min(cmp.Or(p.Since, end), end)), To: call.TimeOf(end), Lines: lines,
 	}
 	if len(page.Lines) > 0 {
 		first, last := call.TimeOf(page.Lines[0].Time), call.TimeOf(page.Lines[len(page.Lines)-1].Time)
@@ -85,16 +89,6 @@ func (s *Service) StatementMessage(ctx context.Context, in *statementMessageInpu
 		}
 	} else if err := s.dateEmptyPage(&statement, &page, p.Since == 0 || in.After > 0); err != nil {
 		return nil, err
-	}
-	for i := range page.Lines {
-		if err := call.SearchEnded(overtime); err != nil {
-			return nil, err
-		}
-		line, err := s.entryOf(&page.Lines[i], &earlier[i])
-		if err != nil {
-			return nil, err
-		}
-		statement.Lines = append(statement.Lines, *line)
 	}
 
 	out := &xmlPage{ContentType: MediaType}
@@ -189,6 +183,21 @@ func (s *Service) anchors(ctx context.Context, p view.Period) (available, setAsi
 	}
 	available, setAside = history.Anchor{Position: now.Position, Balance: now.Amounts[0]}, history.Anchor{Position: now.Position, Balance: now.Held[0]}
 	return available, setAside, s.History.Await(ctx, now.Position)
+}
+
+// entriesOf returns those of as many of some lines as a page has room for.
+func (s *Service) entriesOf(ctx context.Context, lines []history.Line, earlier []view.Earlier) (entries []iso20022.Line, _ error) {
+	for i, size := 0, 0; i < len(lines) && size < call.PageBytes; i++ {
+		if err := call.SearchEnded(ctx); err != nil {
+			return nil, err
+		}
+		entry, err := s.entryOf(&lines[i], &earlier[i])
+		if err != nil {
+			return nil, err
+		}
+		entries, size = append(entries, *entry), size+entry.Payment.Details.Bytes()
+	}
+	return entries, nil
 }
 
 // entryOf takes the hold that a line ends, if it ends one.

@@ -118,8 +118,7 @@ func (x *exchange) noteEnd(i int, end *history.Event) {
 		x.statuses[i] = iso20022.Overruled(end.Hold.Position)
 		return
 	}
-	answer, _ := x.decrypt(&end.Entry, end.Position, end.Hold.To.Processor, end.Hold.From.Processor)
-	x.statuses[i] = iso20022.StatusOf(end.Hold.Position, end.Outcome, end.Time, answer)
+	x.statuses[i] = iso20022.StatusOf(end.Hold.Position, end.Outcome, end.Time, x.answerIn(end))
 	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
 		x.statuses[i] = x.statuses[i].InPart(paid, end.Hold.Amount)
 	}

@@ -2,10 +2,12 @@ package view
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -61,7 +63,7 @@ func (v *View) forgottenOf(positions []uint64) (old []uint64) {
 }
 
 // EarlierOf checks the returns among some lines, and finds the hold that each needs. If one takes too long, it returns those before it, and the
-// page must end there. Only a page that would get nowhere is an error.
+// page must end there. So it must once their memos have filled it. Only a page that would get nowhere is an error.
 func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*history.Event) uint64) ([]Earlier, error) {
 	holds, earlier := make([]uint64, len(lines)), make([]Earlier, len(lines))
 	for i := range lines {
@@ -71,7 +73,11 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 	defer cancel()
 	var later []history.Line
 	next := EventsIn(&later, func(l *history.Line) *history.Event { return &l.Event })
+	size := 0
 	for i, position := range holds {
+		if size += hex.EncodedLen(len(lines[i].Memo)); size > call.PageBytes {
+			return earlier[:i], nil
+		}
 		later = lines[i+1:]
 		hold, found, err := v.HoldAtHand(position)
 		if err != nil {
