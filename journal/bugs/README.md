@@ -391,3 +391,13 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1042: a resumed audit cut the only copy of some blocks out of its raw log](bug-1042-resumed-audit-cuts-its-raw-log.md)
 - [807: after a restart order, the guide and `pay` paid what had been rejected](bug-807-restart-order-pays-a-rejected-key.md)
 - [831: after a 413, half of a bad file was paid](bug-831-half-of-a-bad-file-is-paid.md)
+- [809: a `TxId` was paid before its tagger was deposited](bug-809-paid-before-its-deposit.md)
+- [830: near midnight, a payee was told tomorrow's settlement date](bug-830-the-date-of-a-hold.md)
+- [835: a payee put a false amount and false accounts in the payer's report](bug-835-false-amounts-in-a-report.md)
+- [836: a return named another customer after a lost key, and a camt.029 came without a recall](bug-836-unconfirmed-customers-and-recalls.md)
+- [840: a caller took the keys of future acceptances](bug-840-taken-keys-of-answers.md)
+- [841: a caller kept a payment from ever being returned](bug-841-taken-turns.md)
+- [846: a limited token spent an identifier beyond its limits](bug-846-rejections-beyond-limits.md)
+- [847: small memos took gigabytes, and long answers stopped a payment file](bug-847-memos-that-unpack-to-megabytes.md)
+- [863: while the authority is suspended, a bank with a replaced key can send no message](bug-863-a-suspended-authority-releases-nothing.md)
+- [895: a caller took the key of a deposit's sign, and stopped its bank's messages](bug-895-taken-signs.md)

@@ -18,6 +18,7 @@ Gateways need not agree on them, since the log ends a hold once. The gateway's o
 | An answer's | The next attempt is secret |
 | A return's turn | It is passed over: [841](bug-841-taken-turns.md) |
 | A deposit's, and those of `TxId`, `RtrId` and `CxlId` | Nobody can foresee them |
+| A sign | The log is searched for its deposit: [895](bug-895-taken-signs.md) |
 | A mark | The chain goes without it |
 | A UETR, and on a network from before protocol 6 the plain hash of an identifier | That identifier is spent, as it would be by a message of the same caller |
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
 // loseAll starts processor 0's only gateway again with an empty folder, and a key that an amendment has given it.
@@ -171,6 +173,56 @@ func TestATakenKeyNeitherBlocksADepositNorPassesForOne(t *testing.T) {
 	want(t, "a copy after both losses", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
 	want(t, "a new message", b.send(t, b.payer, sample(t, "pain.001", "SUPPLIERS", "NEW", "0:85", "0:10")).statuses(), "ACSC ACSC")
 	want(t, "a payment under the key of a logged sign", takeSign(keyFile()), api.Conflict)
+}
+
+// The authority loses its first key. Processor 0 deposits its first tagger with both, and then loses a key whose signs a caller has taken.
+func TestATakenSignStopsMessagesOnlyIfADepositStandsBehindIt(t *testing.T) {
+	t.Parallel()
+	for _, deposited := range []bool{false, true} {
+		t.Run(fmt.Sprint("deposited ", deposited), func(t *testing.T) {
+			t.Parallel()
+			b := startBanks(t, "--epoch=3s")
+			file := func(name string) string { return sample(t, "pain.001", "SUPPLIERS", name, "0:85", "0:1"+name) }
+			replaceAuthority := func() {
+				dir := t.TempDir()
+				e2e.Run(t, "keygen", "authority", b.Genesis.Authority.Name, "--dir", dir, "--genesis", b.Dir.Genesis()).Must(t)
+				b.enact(t, 1, "--rekey-processor", filepath.Join(dir, "descriptor.json"))
+				b.Wipe(&b.Authority.Process)
+				b.Authority.Command = append(b.Authority.Command, "--key-file", filepath.Join(dir, "authority-"+b.Genesis.Authority.Name+".key"))
+				b.Restart(&b.Authority.Process)
+			}
+			if !deposited {
+				want(t, "a message under both first keys", b.send(t, b.payer, file("0")).statuses(), "ACSC ACSC")
+				replaceAuthority()
+				want(t, "one after the authority's loss", b.send(t, b.payer, file("1")).statuses(), "ACSC ACSC")
+				b.Run("rotate-key", "--wait=2m").Must(t)
+			}
+			want(t, "the taken key", pay(t, b.payer, b.underSign(t, b.Dir.ProcessorKey(0)))[0].Status, api.Committed)
+			if deposited {
+				want(t, "a message behind the taken key", b.send(t, b.payer, file("0")).statuses(), "ACSC ACSC")
+				replaceAuthority()
+			}
+			b.loseAll(t)
+			if deposited {
+				e2e.Eventually(t, "the gateway to look for the deposit", func() bool {
+					log, _ := os.ReadFile(b.Gateways[0].Log)
+					return strings.Contains(string(log), "read again")
+				})
+				for range 30 { // about three epochs
+					refused(t, b.payer, "POST", messages, strings.NewReader(file("2")), api.Unavailable, "")
+					time.Sleep(300 * time.Millisecond)
+				}
+				return
+			}
+			for name, what := range map[string]string{"2": "a new message", "0": "a copy of the first"} {
+				e2e.Eventually(t, what, func() bool {
+					report, _, err := b.payer.Exchange(t.Context(), messages, []byte(file(name)))
+					return err == nil && document(report).statuses() == "ACSC ACSC"
+				})
+			}
+			want(t, "what the first has paid", b.balances(t, 10), "-42500 0")
+		})
+	}
 }
 
 // A standby sends nothing before it has a generation, so the stall keeps the thief's payment there until it is withdrawn.

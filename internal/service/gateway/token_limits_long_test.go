@@ -99,6 +99,14 @@ func TestATokensLimitsHoldOnEveryPath(t *testing.T) {
 		overLimit(t, payer, till, messages, pacs008(named(10, "5.001")), "transaction 1")
 		overLimit(t, payer, till, messages, sample(t, "pain.001", "2026-03-02", "1999-03-02"), "transaction 1")
 		want(t, "a faulty payment", b.send(t, till, strings.ReplaceAll(pacs008(named(10, "1")), "TND", "USD")).statuses(), "RJCT AM03")
+		const fault = "<SplmtryData/>"
+		for _, beyond := range [][2]string{{"0:20", "1"}, {"0:0", "1"}, {"0:10", "6"}, {"nobody", "6"}} {
+			uetr := tag("UETR", uuid.NewString())
+			overLimit(t, payer, till, messages, pacs008(strings.Replace(credit(10, uetr, beyond[1], fault), "0:10", beyond[0], 1)), "transaction 1")
+			b.begin(t, payer.Caller, pacs008(credit(20, uetr, "1", "")))
+		}
+		want(t, "one from no account", b.send(t, till, strings.Replace(pacs008(named(10, "1")), "0:10", "nobody", 1)).statuses(), "RJCT AC01")
+		want(t, "the return of no payment", b.send(t, teller, pacs004("R-0", tag("OrgnlClrSysRef", 1<<40)+fault, "1")).statuses(), "RJCT FF01")
 		var paid []string
 		for _, c := range []struct {
 			account       int
@@ -121,6 +129,7 @@ func TestATokensLimitsHoldOnEveryPath(t *testing.T) {
 		}
 		overLimit(t, payee, teller, messages, message("pacs.004.001.09", "PmtRtr", returnOf("R-1", paid[0], "1"), returnOf("R-2", paid[1], "1")), "transaction 2")
 		overLimit(t, payee, teller, messages, pacs004("R-3", paid[2], "6"), "transaction 1")
+		overLimit(t, payee, teller, messages, pacs004("R-3", paid[1]+fault, "1"), "transaction 1")
 		want(t, "a return under a refused identifier", b.send(t, teller, pacs004("R-3", paid[2], "5")).statuses(), "ACSC")
 	})
 }

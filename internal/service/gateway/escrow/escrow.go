@@ -29,6 +29,7 @@ type Service struct {
 	ForgetLost bool
 
 	deposited sync.Map // a set of the keys of signs that are logged, as their deposits are
+	taken     takenSigns
 }
 
 // Taggers returns those of the processor's memo keys, from the present one back, and the keys whose taggers the gateway lacks.
@@ -69,7 +70,7 @@ func depositKeys(tagger keys.MemoPublic, wrappers []keys.Wrapper) (all []ledger.
 }
 
 // signKey is taken if a tagger may be deposited with one of the authority's memo keys. It tells a gateway without any secret to wait
-// for the release. Anyone can foresee it, so any entry under it will do, and none is read.
+// for the release. Anyone can foresee it, so any entry under it will do: see signs.go.
 func signKey(tagger, authority keys.MemoPublic) ledger.Key {
 	return iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", tagger[:], authority[:]))
 }

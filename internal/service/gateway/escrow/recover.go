@@ -33,7 +33,7 @@ func (s *Service) Recover(ctx context.Context) error {
 	}
 	return s.unlessForgotten(api.Problemf(api.Unavailable, "this gateway lacks a former key of processor %d, so it cannot tell yet which "+
 		"identifiers are used, and has submitted nothing of this message; send it again. The authority's gateway ends this in the epoch after "+
-		"the key is replaced, unless the processor is suspended. So does --former-key-file", s.Processor))
+		"the key is replaced, unless the processor or the authority is suspended. So does --former-key-file", s.Processor))
 }
 
 func (s *Service) unlessForgotten(err error) error {
@@ -63,7 +63,7 @@ func (s *Service) recoverFrom(ctx context.Context, authority keys.MemoPublic, lo
 		}
 		if found, err := s.open(ctx, public, wrappers); err != nil {
 			return nil, err
-		} else if found || !all {
+		} else if found || !all && !s.standsForNothing(ctx, known[signs[i]]) {
 			deposited = append(deposited, public)
 		}
 	}

@@ -43,6 +43,9 @@ func (s *Service) run(ctx context.Context) {
 		}
 		if pause = lookEvery; s.Processor != ledger.Authority {
 			_ = s.Recover(ctx) // a message that needs a tagger gets the error
+			if s.readAgain(ctx) != nil {
+				pause = retryAfter
+			}
 		} else if err := s.releaseAll(ctx, done); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("a processor whose key was replaced may be waiting for its taggers", "error", err)
 			pause = retryAfter
@@ -53,7 +56,7 @@ func (s *Service) run(ctx context.Context) {
 // releaseAll makes each release that is due and not done. The authority cannot see which processors have deposited anything.
 func (s *Service) releaseAll(ctx context.Context, done map[release]bool) error {
 	roster := s.Client.Roster()
-	if s.IsLearning() || roster.Protocol < ledger.FirstPayingProtocol || roster.Suspended(ledger.Authority) || s.Memos.CheckKey() != nil {
+	if s.IsLearning() || roster.Protocol < ledger.FirstPayingProtocol || s.Memos.CheckKey() != nil {
 		return nil
 	}
 	own, err := s.Client.OwnMemoKeys()
@@ -87,6 +90,9 @@ func (s *Service) send(ctx context.Context, r release, own *keys.MemoPrivate) er
 			continue
 		} else if err != nil && !errors.Is(err, history.ErrNotIndexed) {
 			return err
+		}
+		if s.Client.Roster().Suspended(ledger.Authority) { // its key may be a thief's, who must not be able to forge a release
+			return fmt.Errorf("nothing is released to processor %d while the authority is suspended", r.processor)
 		}
 		var random [16]byte
 		_, _ = rand.Read(random[:]) // it never fails

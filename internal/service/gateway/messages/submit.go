@@ -17,7 +17,7 @@ import (
 // turned away has spent no identifier, and a faulty transaction takes none from a sound one beside it.
 func (x *exchange) settle(ctx context.Context, logSound func(context.Context, []int) error) error {
 	sound := x.needing(submitItself)
-	if err := x.withinLimits(ctx, sound); err != nil {
+	if err := x.withinLimits(ctx, slices.Concat(sound, x.needing(submitRejection))); err != nil {
 		return err
 	}
 	if err := logSound(ctx, x.submittable(ctx, sound)); err != nil {
