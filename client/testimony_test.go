@@ -21,8 +21,10 @@ type indexWithSeal struct {
 	seal *proof.Sealed
 }
 
-func (x indexWithSeal) LastSeal() *proof.Sealed    { return x.seal }
-func (indexWithSeal) KeepSeal(*proof.Sealed) error { return nil }
+func (x indexWithSeal) LastSeal() *proof.Sealed            { return x.seal }
+func (indexWithSeal) KeepSeal(*proof.Sealed) error         { return nil }
+func (indexWithSeal) NoteSighting(writer.Sighting)         {}
+func (indexWithSeal) LastSighting() (none writer.Sighting) { return none }
 
 // One validator proves the second log. Another answers only once the client has stopped.
 func TestAContradictedClientStillShowsItsSealToASlowerValidator(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -217,7 +216,7 @@ func clientCrash(w *world) func() {
 	c := pick(w.random, w.clients...)
 	w.end(c.host)
 	if w.chance(0.5) {
-		c.indexes = append(c.indexes, writer.NewMemoryIndex(1))
+		c.indexes = append(c.indexes, newFolder())
 	}
 	return c.start
 }

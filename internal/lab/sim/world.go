@@ -97,6 +97,7 @@ type world struct {
 	amending *ledger.Bundle               // holds the latest amendment
 	onWrite  func(*machine, []wal.Record) // if not nil, it sees each write to a journal
 	onResume func(*machine)               // the same for each validator that resumes
+	watching []ledger.ProcessorID         // those with a gateway that only follows the log, and never fails
 	smallest int                          // the fewest validators that the fleet has had, or may come to have
 
 	trace         io.Writer
@@ -129,6 +130,7 @@ func newWorld(seed uint64, shape Shape, random *rand.Rand, options Options) *wor
 		w.addMachine(id)
 	}
 	w.addClient(1)
+	w.watching = []ledger.ProcessorID{2}
 	return w
 }
 

@@ -111,8 +111,10 @@ func (w *theft) start(height uint64, keys int) {
 	config := validator.Config{Self: victim, Identity: identity, Voter: voter, Scheme: w.truth.Scheme, Nonce: ledger.Nonce{1}, Timing: w.timing()}
 	config.Noted, config.NotedSince.Header = w.noted, w.notedHeader
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
-	// The one processor in use knows of no later block, so the victim may resume.
-	w.replica.Receive(w.now, wire.Peer{Role: wire.Processor}, &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano()})
+	for p := range w.truth.Genesis.Processors { // they know of no later block, so the victim may resume
+		word := &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano(), Height: live.Height, Time: w.now.UnixNano()}
+		w.replica.Receive(w.now, wire.Peer{Role: wire.Processor, ID: uint16(p)}, word)
+	}
 }
 
 func (w *theft) timing() validator.Timing {

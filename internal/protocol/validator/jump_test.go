@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -21,7 +23,7 @@ func (c *cluster) jump(nodes []*node, by time.Duration) {
 
 func (c *cluster) answer(v *node, processor wire.Peer, m *wire.Inquiry) {
 	clock := c.now.Add(c.speaking[ledger.ProcessorID(processor.ID)])
-	v.Receive(v.reads(c.now), processor, &wire.Observation{Nonce: m.Nonce, Clock: clock.UnixNano(), Height: c.log.Height()})
+	v.Receive(v.reads(c.now), processor, &wire.Observation{Nonce: m.Nonce, Clock: clock.UnixNano(), Height: c.log.Height(), Time: c.log.Time()})
 	v.wakeAt = c.now
 }
 
@@ -69,10 +71,12 @@ func TestWhoseWordConfirmsAJumpOfAllClocks(t *testing.T) {
 		after    int // seconds, within three, until a header has the new time; zero if none ever has
 	}{
 		"nobody's":                           {ledger.Protocol6, nil, 0},
-		"nobody's, under protocol 5":         {ledger.Protocol5, nil, 15},
+		"nobody's, under protocol 5":         {ledger.Protocol5, nil, 0},
 		"three of five agree":                {ledger.Protocol6, clocks{0: jump, 1: jump, 2: jump, 3: 0, 4: 0}, 1},
 		"one agrees":                         {ledger.Protocol6, clocks{0: jump}, 15},
-		"one agrees, and two contradict":     {ledger.Protocol6, clocks{0: jump, 1: 0, 2: 0}, 15},
+		"one agrees, and two contradict":     {ledger.Protocol6, clocks{0: jump, 1: 0, 2: 0}, 0},
+		"one agrees, and one contradicts":    {ledger.Protocol6, clocks{0: jump, 1: 0}, 0},
+		"two agree, and one contradicts":     {ledger.Protocol6, clocks{0: jump, 1: jump, 2: 0}, 15},
 		"two agree, and three contradict":    {ledger.Protocol6, clocks{0: jump, 1: jump, 2: 0, 3: 0, 4: 0}, 0},
 		"only the authority agrees":          {ledger.Protocol6, clocks{ledger.Authority: jump}, 0},
 		"three are a little behind":          {ledger.Protocol6, clocks{0: jump - 14*time.Second, 1: jump, 2: jump}, 1},
@@ -121,6 +125,54 @@ func TestTheLogGoesOnAtOnceWhenClocksThatJumpedGoBack(t *testing.T) {
 		if took := c.goesOn() + c.commit(payment) + c.commit(c.payment()); took > 5600*time.Millisecond {
 			t.Errorf("seed %d: two payments took %v", seed, took)
 		}
+	}
+}
+
+// Clocks jump, and are put right by any steps, again and again. Knocks arrive between a correction and the step that notices it.
+func TestNoJumpOfTheClocksLeavesCreditForTheNext(t *testing.T) {
+	for seed := range uint64(6) {
+		random, c := rand.New(rand.NewPCG(seed, 810)), withFiveProcessors(t, ledger.LatestProtocol)
+		c.speaking = map[ledger.ProcessorID]time.Duration{0: 0, 1: 0, 2: 0}
+		for round := range 4 {
+			by := time.Duration(20+random.IntN(7200)) * time.Second
+			c.jump(c.nodes, by)
+			if c.runWithClients(17 + random.IntN(5)); c.logIsAhead() {
+				t.Fatalf("seed %d: jump %d, of %v, is sealed", seed, round, by)
+			}
+			c.jump(c.nodes, -by)
+			for _, v := range c.nodes {
+				if random.IntN(4) != 0 {
+					v.Receive(v.reads(c.now), wire.Peer{Role: wire.Processor}, &wire.Status{})
+				}
+			}
+			c.goesOn()
+		}
+	}
+}
+
+// One processor of five shares the error, and the others are away.
+func TestAStepOfTheClocksSoonAfterABlackoutNeedsHalfOfTheProcessors(t *testing.T) {
+	for _, after := range []time.Duration{10 * time.Millisecond, time.Second, 5 * time.Second} { // the last is after they have resumed
+		c := withFiveProcessors(t, ledger.LatestProtocol)
+		c.mail, c.drop = nil, func(_, _ ledger.ValidatorID, m wire.Message) bool { return wire.Name(m) == "Draft" }
+		for id, v := range c.nodes {
+			config, state := c.config(ledger.ValidatorID(id), 2), chain.New(c.network.Roster, c.network.Scheme)
+			for _, block := range c.blocks {
+				if _, err := state.Replay(block); err != nil {
+					t.Fatal(err)
+				}
+			}
+			v.Validator, v.wakeAt = New(c.now, config, state, wal.Live{Floor: &wal.Floor{}, Height: state.Height()}), c.now
+			v.processorsConsent(c.now, config.Nonce)
+		}
+		c.run(after)
+		c.jump(c.nodes, time.Hour)
+		c.drop, c.speaking = nil, map[ledger.ProcessorID]time.Duration{0: time.Hour}
+		if c.runWithClients(40); c.logIsAhead() {
+			t.Errorf("a step %v after the start is sealed", after)
+		}
+		c.jump(c.nodes, -time.Hour)
+		c.goesOn()
 	}
 }
 

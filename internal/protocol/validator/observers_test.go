@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +12,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// usedBy returns a fleet of four whose log has a bundle of each of the first few of 64 processors.
-func usedBy(processors int, protocol ledger.Protocol) *testnet.Sealer {
-	fleet := testnet.New(testnet.Shape{Committees: 1, Size: 4, Processors: 64, EpochRounds: 3000, Protocol: protocol}).Sealer()
+// usedBy returns a fleet of four whose log has a bundle of each of the first few of its processors.
+func usedBy(processors, of int, protocol ledger.Protocol) *testnet.Sealer {
+	fleet := testnet.New(testnet.Shape{Committees: 1, Size: 4, Processors: of, EpochRounds: 3000, Protocol: protocol}).Sealer()
 	fleet.Seal()
 	for p := range ledger.ProcessorID(processors) {
 		fleet.Seal(fleet.Network.Writer(p, 1).Swap)
@@ -21,9 +22,17 @@ func usedBy(processors int, protocol ledger.Protocol) *testnet.Sealer {
 	return fleet
 }
 
+// unheard starts a validator to which no processor has spoken.
+func unheard(t *testing.T, fleet *testnet.Sealer) *trial {
+	s := restarted(t, fleet, 3)
+	s.unheard = true
+	s.start()
+	return s
+}
+
 // afterLoss starts a validator, and then has the fleet seal blocks that it lacks. It returns the last seal too.
 func afterLoss(t *testing.T, fleet *testnet.Sealer) (*trial, *proof.Sealed) {
-	s := restarted(t, fleet, 3)
+	s := unheard(t, fleet)
 	for range 5 {
 		fleet.Seal()
 	}
@@ -36,6 +45,11 @@ func (s *trial) word(ahead uint64) *wire.Observation {
 	return &wire.Observation{Nonce: s.config.Nonce, Clock: s.now.UnixNano(), Height: h.Height + ahead, Position: h.Position, Time: h.Time + int64(ahead)}
 }
 
+// blank is the word of a client that has seen nothing.
+func (s *trial) blank() *wire.Observation {
+	return &wire.Observation{Nonce: s.config.Nonce, Clock: s.now.UnixNano()}
+}
+
 // say has the processors from one until before another give the same word.
 func (s *trial) say(from, until uint16, m *wire.Observation) {
 	for p := from; p < until; p++ {
@@ -45,7 +59,7 @@ func (s *trial) say(from, until uint16, m *wire.Observation) {
 
 // Its disk, its clock and all that validators tell it are as after a blackout.
 func TestAMachineThatWasSetBackDoesNotResumeWithoutAWitness(t *testing.T) {
-	s, last := afterLoss(t, usedBy(1, ledger.Protocol6))
+	s, last := afterLoss(t, usedBy(1, 1, ledger.Protocol6))
 	if s.resumes() {
 		t.Fatalf("it votes from height %d, of %d that it has sealed", s.state.Height(), last.Header.Height)
 	}
@@ -67,14 +81,23 @@ func TestWhoseWordLetsAFleetResume(t *testing.T) {
 		waived, trusted bool
 		waitsFor        string // nothing if it votes
 	}{
-		"nobody's":              {words: nobody, waitsFor: "processors"},
-		"nobody's, but trusted": {words: nobody, trusted: true, waitsFor: "processors"},
-		"nobody's, but waived":  {words: nobody, gap: time.Hour, waived: true},
-		"29 of 60":              {words: func(s *trial, _ *proof.Sealed) { s.say(0, 29, s.word(0)) }, waitsFor: "processors"},
-		"30 of 60":              {words: func(s *trial, _ *proof.Sealed) { s.say(0, 30, s.word(0)) }, gap: time.Hour},
-		"30, one block ahead":   {words: func(s *trial, _ *proof.Sealed) { s.say(0, 30, s.word(1)) }},
-		"30, on empty folders": {words: func(s *trial, _ *proof.Sealed) {
-			s.say(0, 30, &wire.Observation{Nonce: s.config.Nonce, Clock: s.now.UnixNano()})
+		"nobody's":                         {words: nobody, waitsFor: "processors"},
+		"nobody's, but trusted":            {words: nobody, trusted: true, waitsFor: "processors"},
+		"nobody's, but waived":             {words: nobody, gap: time.Hour, waived: true},
+		"29 of 60":                         {words: func(s *trial, _ *proof.Sealed) { s.say(0, 29, s.word(0)) }, waitsFor: "processors"},
+		"30 of 60":                         {words: func(s *trial, _ *proof.Sealed) { s.say(0, 30, s.word(0)) }, gap: time.Hour},
+		"30, one block ahead":              {words: func(s *trial, _ *proof.Sealed) { s.say(0, 30, s.word(1)) }},
+		"60, on empty folders":             {waitsFor: "processors", words: func(s *trial, _ *proof.Sealed) { s.say(0, 60, s.blank()) }},
+		"60, on empty folders, but waived": {waived: true, words: func(s *trial, _ *proof.Sealed) { s.say(0, 60, s.blank()) }},
+		"30, and their empty standbys": {words: func(s *trial, _ *proof.Sealed) {
+			s.say(0, 30, s.word(0))
+			s.say(0, 30, s.blank())
+		}},
+		"30, of which one has an anchor that is ahead": {waitsFor: "processors", words: func(s *trial, _ *proof.Sealed) {
+			anchored := s.blank()
+			anchored.Height = s.state.Height() + 2
+			s.say(0, 1, anchored)
+			s.say(0, 30, s.word(0))
 		}},
 		"30, to an earlier start": {waitsFor: "processors", words: func(s *trial, _ *proof.Sealed) {
 			old := s.word(0)
@@ -122,7 +145,7 @@ func TestWhoseWordLetsAFleetResume(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, lost := afterLoss(t, usedBy(60, ledger.Protocol6))
+			s, lost := afterLoss(t, usedBy(60, 60, ledger.Protocol6))
 			s.config.WaiveSilent, s.config.TrustJournal, s.now = c.waived, c.trusted, s.now.Add(c.gap)
 			s.start()
 			c.words(s, lost)
@@ -136,7 +159,7 @@ func TestWhoseWordLetsAFleetResume(t *testing.T) {
 }
 
 func TestAValidatorSaysForWhomItWaits(t *testing.T) {
-	s, _ := afterLoss(t, usedBy(5, ledger.Protocol6))
+	s, _ := afterLoss(t, usedBy(5, 5, ledger.Protocol6))
 	s.say(0, 1, s.word(0))
 	s.say(3, 4, s.word(2))
 	s.resumes()
@@ -149,33 +172,102 @@ func TestAValidatorSaysForWhomItWaits(t *testing.T) {
 	}
 }
 
-func TestNobodyIsAwaitedOrAskedWhereNoProcessorCounts(t *testing.T) {
-	suspended := usedBy(1, ledger.Protocol6)
-	n, authority := suspended.Network, suspended.Network.Writer(ledger.Authority, 1)
-	suspended.Seal(authority.Swap)
-	suspended.Seal(authority.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Suspensions: []ledger.Suspension{{Suspended: true}}})))
-	for name, fleet := range map[string]*testnet.Sealer{
-		"protocol 5": usedBy(3, ledger.Protocol5), "none has written": usedBy(0, ledger.Protocol6), "it is suspended": suspended,
-	} {
-		s := restarted(t, fleet, 3)
-		s.now = s.now.Add(time.Hour)
+// The state is drawn: its protocol, who has paid, who is suspended, and how old it is. None of that may change who is asked.
+func TestTheRestoredStateChoosesNoWitness(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 802))
+		all, protocol := 1+random.IntN(9), ledger.Protocol4+ledger.Protocol(random.IntN(int(ledger.LatestProtocol-ledger.Protocol4)+1))
+		paying := random.IntN(all + 1)
+		fleet := usedBy(paying, all, protocol)
+		n, authority := fleet.Network, fleet.Network.Writer(ledger.Authority, 1)
+		var suspensions []ledger.Suspension
+		for _, p := range random.Perm(all)[:1+random.IntN(all)] {
+			suspensions = append(suspensions, ledger.Suspension{Processor: ledger.ProcessorID(p), Suspended: true})
+		}
+		if fleet.Seal(authority.Swap); random.IntN(2) == 0 {
+			fleet.Seal(authority.Bundle(n.Approve(n.Roster, ledger.KeyOf(1), &ledger.Amendment{Suspensions: suspensions})))
+		}
+		s := unheard(t, fleet)
+		if paying == 0 || random.IntN(2) == 0 { // or it would be the log's first start
+			s.now = s.now.Add(time.Hour)
+		}
+		s.config.TrustJournal = random.IntN(2) == 0
 		s.start()
-		if s.show(nil); !s.resumes() {
-			t.Errorf("%s: it has not resumed", name)
+		s.say(0, uint16(all), s.blank())
+		for heard, p := range random.Perm(all)[:(all+1)/2] {
+			if s.resumes() || s.Status().Current {
+				t.Fatalf("seed %d: under protocol %d, with %d paying, it resumes on the word of %d of %d", seed, protocol, paying, heard, all)
+			}
+			s.say(uint16(p), uint16(p+1), s.word(0))
 		}
-		s.hear(0, &wire.Inquiry{})
-		isNew := func(e wire.Envelope) bool {
-			return slices.Contains([]string{"Inquiry", "Observation"}, wire.Name(e.Message))
+		if !s.resumes() {
+			t.Errorf("seed %d: it waits for %+v", seed, s.Status().Waits)
 		}
-		if s.run(0); name == "protocol 5" && slices.ContainsFunc(s.sent, isNew) {
-			t.Error("it has sent what an older program cannot read")
+	}
+}
+
+func TestOnlyAClientThatWatchedTheLogStopConsents(t *testing.T) {
+	fleet := usedBy(1, 1, ledger.LatestProtocol)
+	for range 300 {
+		fleet.Commit(idle(fleet, 2))
+	}
+	last := len(fleet.Blocks) - 1
+	for back, consents := range map[int]bool{0: true, 90: true, 140: true, 160: false, 290: false} { // a minute has 150 of these blocks
+		s, h := unheard(t, fleet), &fleet.Blocks[last-back].Header
+		word := s.blank()
+		word.Height, word.Time = h.Height, h.Time
+		if s.say(0, 1, word); s.resumes() != consents {
+			t.Errorf("the word of one that stopped %v before the log lets it resume: %t", time.Duration(fleet.State.Time()-h.Time), !consents)
+		}
+	}
+}
+
+func TestOneProcessorEndsTheFirstStartOfALogThatNoneHasUsed(t *testing.T) {
+	for gap, resumes := range map[time.Duration]bool{0: true, 4 * time.Minute: true, 6 * time.Minute: false} {
+		s := unheard(t, usedBy(0, 60, ledger.LatestProtocol))
+		s.now = s.now.Add(gap)
+		if s.start(); s.resumes() {
+			t.Errorf("after %v it asks nobody", gap)
+		}
+		if s.say(0, 1, s.blank()); s.resumes() != resumes {
+			t.Errorf("after %v it resumes: %t", gap, !resumes)
+		}
+	}
+}
+
+// The guide starts gateways on empty folders after an order. Once the log has gone on, the order shows nothing about its end.
+func TestAClientThatHoldsARestartOrderConsentsToIt(t *testing.T) {
+	for _, goneOn := range []bool{false, true} {
+		fleet := usedBy(1, 1, ledger.LatestProtocol)
+		order := fleet.Network.Order(fleet.Network.Roster, &fleet.State.Head().Header)
+		if err := fleet.State.Obey(order.Roster); err != nil {
+			t.Fatal(err)
+		}
+		if goneOn {
+			fleet.Commit(idle(fleet, 1))
+		}
+		s := unheard(t, fleet)
+		s.config.Noted, s.config.NotedSince = order.Roster, order.Since
+		if s.start(); !goneOn {
+			if err := s.state.Obey(order.Roster); err != nil {
+				t.Fatal(err)
+			}
+			s.Validator = New(s.now, s.config, s.state, s.disk)
+		}
+		if s.say(0, 1, s.blank()); s.resumes() {
+			t.Error("it resumes on the word of a client without the order")
+		}
+		word := s.blank()
+		word.Height, word.Roster = order.Since.Height, order.Roster.Hash
+		if s.say(0, 1, word); s.resumes() == goneOn {
+			t.Errorf("the log has gone on: %t, and it resumes: %[1]t", goneOn)
 		}
 	}
 }
 
 // Otherwise a fleet that restarts one by one would talk itself into the silence, or into a false time.
 func TestOnlyAValidatorThatVotesGivesItsWord(t *testing.T) {
-	s := restarted(t, usedBy(1, ledger.Protocol6), 3)
+	s := unheard(t, usedBy(1, 1, ledger.Protocol6))
 	s.now = s.now.Add(time.Hour)
 	s.start()
 	answers := func() bool {
@@ -187,7 +279,9 @@ func TestOnlyAValidatorThatVotesGivesItsWord(t *testing.T) {
 	if s.resumes(); answers() {
 		t.Error("it answers before it has resumed")
 	}
-	s.say(0, 1, &wire.Observation{Nonce: s.config.Nonce})
+	slow := s.word(0)
+	slow.Clock = 0
+	s.say(0, 1, slow)
 	if s.run(time.Second); !s.Status().Current || answers() {
 		t.Error("it has not resumed, or answers while it doubts its clock")
 	}

@@ -3,7 +3,6 @@ package wire
 import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
-	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Inquiry asks a processor or a validator what it last saw of the log, and what time it is. Only a validator under protocol 6 or
@@ -23,8 +22,8 @@ func (m *Inquiry) Code(c *canon.Codec) {
 type Observation struct {
 	Nonce ledger.Nonce
 	Clock int64 // the sender's, in Unix nanoseconds
-	// The rest is from the last header that the sender knows of, and is zero if it knows of none. Roster is also zero if a client has
-	// followed to that header and lacks its seal.
+	// The rest is from a header, and is zero where the sender does not know it. A validator names its last. A client names one that the
+	// asker has lost, or the asker's own if a restart order goes on from that, or else the last that it saw while that was new.
 	Height, Position uint64
 	Time             int64
 	Roster           canon.Hash
@@ -38,9 +37,4 @@ func (m *Observation) Code(c *canon.Codec) {
 	canon.U64(c, &m.Position)
 	canon.U64(c, &m.Time)
 	m.Roster.Code(c)
-}
-
-// Header returns as much of that header as the message has.
-func (m *Observation) Header() *proof.Header {
-	return &proof.Header{Height: m.Height, Position: m.Position, Time: m.Time, Roster: m.Roster}
 }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // inquire returns what the Writer answers validator 2, which is at a height. Either may be nil.
@@ -57,6 +59,62 @@ func TestAWriterWithoutASealNamesItsCursor(t *testing.T) {
 		if word, _ := u.inquire(0); word == nil || word.Height != index.Cursor().Height {
 			t.Errorf("%s: it has followed to height %d, and answers %+v", name, index.Cursor().Height, word)
 		}
+	}
+}
+
+// keptIndex keeps all that a gateway's folder does.
+type keptIndex struct {
+	*MemoryIndex
+	seal *proof.Sealed
+	seen Sighting
+}
+
+func (x *keptIndex) LastSeal() *proof.Sealed        { return x.seal }
+func (x *keptIndex) KeepSeal(s *proof.Sealed) error { x.seal = s; return nil }
+func (x *keptIndex) LastSighting() Sighting         { return x.seen }
+func (x *keptIndex) NoteSighting(seen Sighting)     { x.seen = seen }
+
+func TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter(t *testing.T) {
+	w, folders := newWorld(t, testnet.Shape{}), map[string]*keptIndex{}
+	start := func(name string) *user {
+		if folders[name] == nil {
+			folders[name] = &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+		}
+		return w.start(withIndex(folders[name]))
+	}
+	start("deposed").commit(pay(1, 1))
+	first := start("writer")
+	first.commit(pay(2, 1))
+	first.fatal = errors.New("killed")
+	start("writer").reach(Standby) // it has no work, and nobody has taken over
+	running := start("standby")
+	running.reach(Standby)
+	w.run(5 * time.Second)
+	w.stalled = true
+	w.run(5 * time.Second)
+	height := w.State.Height()
+	if word, _ := running.inquire(height); word == nil || word.Height != height || word.Time != w.State.Time() {
+		t.Errorf("a standby that has watched the log stop at height %d answers %+v", height, word)
+	}
+	for _, name := range []string{"writer", "standby", "deposed", "empty", "empty"} { // the second time, it has what it has learnt
+		u := start(name)
+		w.run(5 * time.Second)
+		if word, _ := u.inquire(height); word == nil || u.head.Cursor().Height != height || (word.Time != 0) != (name == "writer") {
+			t.Errorf("the folder of the %s, at height %d of %d, answers %+v", name, u.head.Cursor().Height, height, word)
+		}
+	}
+}
+
+func TestAWriterNamesItsAnchorToAValidatorThatLacksIt(t *testing.T) {
+	first := backedUp(t)
+	u, backup := first.start(), first.State.Height()
+	moveOne(first)
+	first.run(time.Second)
+	first.stalled, first.tamper = true, func(ledger.ValidatorID, wire.Message) wire.Message { return nil }
+	spare := first.start(knowing(u))
+	first.run(2 * time.Second)
+	if word, _ := spare.inquire(backup); word == nil || word.Height <= backup+1 {
+		t.Errorf("a validator at height %d is told %+v", backup, word)
 	}
 }
 

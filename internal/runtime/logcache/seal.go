@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -26,6 +27,7 @@ type SealFile struct {
 
 	mu     sync.Mutex
 	last   *proof.Sealed
+	seen   writer.Sighting
 	next   int  // the offset of the slot that does not have the highest
 	listed bool // the file's name is known to be durable
 }
@@ -38,8 +40,9 @@ func OpenSeal(path string, network canon.Hash) (*SealFile, error) {
 		return nil, err
 	}
 	for _, offset := range [...]int{0, sealSlot} {
-		if s := f.parse(data[min(offset, len(data)):]); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
-			f.last, f.next = s, sealSlot-offset
+		slot := data[min(offset, len(data)):]
+		if s := f.parse(slot); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
+			f.last, f.seen, f.next = s, f.parseSighting(slot, s), sealSlot-offset
 		}
 	}
 	return f, nil
@@ -55,6 +58,24 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 		return nil
 	}
 	return s
+}
+
+// parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
+func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting) {
+	record := f.record(s)
+	if _, err := binary.Decode(slot[len(record):], binary.BigEndian, &seen); err != nil || !bytes.HasPrefix(slot, withSighting(record, seen)) {
+		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}
+	}
+	return seen
+}
+
+// withSighting adds a sighting to a record, and a checksum of both.
+func withSighting(record []byte, seen writer.Sighting) []byte {
+	for _, field := range [...]uint64{seen.Height, uint64(seen.Time), seen.Generation} {
+		record = binary.BigEndian.AppendUint64(record, field)
+	}
+	sum := canon.Sum("sighting", record)
+	return append(record, sum[:]...)
 }
 
 // record is a length, the seal and a checksum. The rest of a longer one may follow it in the file.
@@ -74,6 +95,20 @@ func (f *SealFile) LastSeal() *proof.Sealed {
 	return f.last
 }
 
+// LastSighting returns the last that has been noted, or else the one that was kept with the seal.
+func (f *SealFile) LastSighting() writer.Sighting {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.seen
+}
+
+// NoteSighting gives what is written with the next seal.
+func (f *SealFile) NoteSighting(seen writer.Sighting) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.seen = seen
+}
+
 // KeepSeal writes a verified seal, unless the file has a higher one. After an error nothing may be answered from it.
 func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	f.mu.Lock()
@@ -81,7 +116,7 @@ func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	if f.last != nil && s.Header.Height <= f.last.Header.Height {
 		return nil
 	}
-	record := f.record(s)
+	record := withSighting(f.record(s), f.seen)
 	err := f.write(record)
 	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < 3; tries++ { // its folder has been deleted, or is being
 		if err = durable.MkdirAll(filepath.Dir(f.path), 0o700); err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 )
 
 func TestTheLastSealOutlivesAKillAndNeverGoesBack(t *testing.T) {
@@ -63,5 +64,30 @@ func TestASealIsSavedOrItsFailureIsTold(t *testing.T) {
 	}
 	if err := f.KeepSeal(&fleet.Seal().Sealed); err == nil || f.LastSeal() != first {
 		t.Errorf("a write that cannot be made gives %v", err)
+	}
+}
+
+func TestASightingIsKeptWithItsSeal(t *testing.T) {
+	path, fleet := filepath.Join(t.TempDir(), "seal"), testnet.New(testnet.Shape{}).Sealer()
+	open := func() *SealFile {
+		f, err := OpenSeal(path, fleet.Network.Roster.Network)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	for _, seen := range []writer.Sighting{{Height: 1, Time: 2, Generation: 3}, {Generation: 3}, {}} {
+		f := open()
+		f.NoteSighting(seen)
+		if err := f.KeepSeal(&fleet.Seal().Sealed); err != nil || open().LastSighting() != seen {
+			t.Errorf("it was given %+v, and has %+v: %v", seen, open().LastSighting(), err)
+		}
+	}
+	last := &fleet.Seal().Sealed
+	if err := open().write(open().record(last)); err != nil { // as a release without sightings does
+		t.Fatal(err)
+	}
+	if seen := open().LastSighting(); seen != (writer.Sighting{Height: last.Header.Height, Time: last.Header.Time}) {
+		t.Errorf("a seal by itself vouches for %+v", seen)
 	}
 }

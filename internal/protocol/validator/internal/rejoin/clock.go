@@ -17,24 +17,30 @@ func (r *Rejoiner) BelievesClock(quietSince time.Time) bool {
 	if r.pace.DoubtsClock() && r.current && r.clockIsConfirmed(quietSince) {
 		r.pace.BelieveClock()
 	}
-	believes := !r.pace.DoubtsClock()
-	r.believedClock = r.believedClock || believes
-	return believes
+	return !r.pace.DoubtsClock()
 }
 
 func (r *Rejoiner) clockIsConfirmed(quietSince time.Time) bool {
 	e, jumpedAt := r.env, r.pace.JumpedAt()
-	t := r.tally(jumpedAt, agrees)
-	if t.inUse() == 0 {
-		return !r.believedClock || e.Await(jumpedAt.Add(doubtFor))
+	if e.Log.Height() == 0 { // a first start asks nobody
+		return jumpedAt.IsZero() || e.Await(jumpedAt.Add(doubtFor))
 	}
-	if t.needed() <= 0 || r.vouched(func(w word) bool { return !w.heardAt.Before(jumpedAt) && agrees(w) }) {
+	t := r.tally(func(w word) stance {
+		switch {
+		case w.heardAt.Before(jumpedAt):
+			return silent
+		case agrees(w):
+			return consents
+		}
+		return dissents
+	})
+	if t.needed <= 0 || r.vouched(func(w word) bool { return !w.heardAt.Before(jumpedAt) && agrees(w) }) {
 		return true
 	}
 	// After a blackout nothing bounds the gap, so it takes half. A fleet that has only stalled must heal with one honest client.
-	blackout := r.resumed && !r.believedClock
-	enough := r.waived || !blackout && t.consenting > 0
-	if enough && !t.halfDissent() && (blackout || e.Await(env.Latest(jumpedAt, quietSince).Add(doubtFor))) {
+	blackout := r.resumed && len(r.since) < 2 // the first seal may complete what was voted on before
+	enough := r.waived || !blackout && t.consenting > len(t.dissenting)
+	if enough && !t.halfDissent && (blackout && jumpedAt.IsZero() || e.Await(env.Latest(jumpedAt, quietSince).Add(doubtFor))) {
 		return true
 	}
 	if r.askValidators(quietSince); e.Await(quietSince.Add(e.Timing.Resume)) {
@@ -43,3 +49,6 @@ func (r *Rejoiner) clockIsConfirmed(quietSince time.Time) bool {
 	}
 	return false
 }
+
+// agrees reports whether a word shows that this validator's clock is not far too fast. A faster clock than its own is no objection.
+func agrees(w word) bool { return w.lead >= -pacemaker.Gap }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -16,7 +17,7 @@ import (
 //
 // No processor may stop, for ever, a log that the scheme has accepted in place of a lost one. So a client's seal counts for nothing
 // against a sealed nonce, or a restart order. A log that is older than those orders was accepted by an operator's word, and has
-// then gone on. So its seals count for nothing against that word either, or against a disk that is of another log already.
+// then gone on. So its seals count for nothing against a disk that is of another log already. No flag outweighs a seal.
 
 // keptSeals is how many of the first seals after a resumption are kept. The first two may complete what was voted on before.
 const keptSeals = 4
@@ -32,19 +33,26 @@ type outside struct {
 }
 
 // lost reports whether a header that someone has seen is of blocks that this validator's log should have, and lacks.
-// Every use of a client's seal or word asks this.
+// Every use of a client's seal asks this.
 func (r *Rejoiner) lost(h *proof.Header) bool {
-	from, roster := r.from, r.env.Log.Roster()
+	from := r.from
 	if !r.resumed {
 		from = r.place()
 	}
-	if sealer := roster.Former(h.Roster); sealer != nil && sealer.Incarnation() != roster.Incarnation() {
+	switch {
+	case r.superseded(h.Roster):
 		return false
-	}
-	if h.Version >= ledger.Protocol6 {
+	case h.Version >= ledger.Protocol6:
 		return h.Height > from.Height || from.Excludes(h)
 	}
-	return (!r.trusted || r.asksOthers()) && h.Height > from.Height && !from.Excludes(h)
+	return h.Height > from.Height && !from.Excludes(h)
+}
+
+// superseded reports whether a roster is from before this validator's last restart order.
+func (r *Rejoiner) superseded(hash canon.Hash) bool {
+	roster := r.env.Log.Roster()
+	former := roster.Former(hash)
+	return former != nil && former.Incarnation() != roster.Incarnation()
 }
 
 // gone reports whether a header shows more to be lost than a blackout can take.
@@ -52,20 +60,33 @@ func (r *Rejoiner) gone(h *proof.Header) bool {
 	return r.lost(h) && (h.Height > r.env.Log.Height()+1 || h.Version >= ledger.Protocol6 && r.place().Excludes(h))
 }
 
-// behindOutside reports whether a later block is known to have been on a quorum's disks.
-func (r *Rejoiner) behindOutside() bool {
-	height, by := r.anchor.Height, "its anchor"
-	if s := r.shownSeal(); s != nil && r.gone(&s.Header) {
-		height, by = s.Header.Height, "a client or a newer validator"
-	} else if height <= r.env.Log.Height()+1 {
-		return false
+// NextSeal returns the seal of the open height, if a client has shown it. That block is committed, or none.
+func (r *Rejoiner) NextSeal() *proof.Certificate {
+	s, log := r.shown, r.env.Log
+	if s == nil || s.Header.Height != log.Height()+1 || s.Roster.Hash != log.Roster().Hash || !r.lost(&s.Header) || r.gone(&s.Header) {
+		return nil
 	}
+	return &s.Seal
+}
+
+// lacks returns the height of a header that keeps the validator from resuming, and who has shown it, or zero. After a blackout,
+// the votes that the disks hold lead to the next header again. So an anchor may have that one, unless those votes are lost.
+func (r *Rejoiner) lacks(hasVotes bool) (height uint64, by string) {
+	if s := r.shownSeal(); s != nil && r.gone(&s.Header) || r.NextSeal() != nil {
+		return s.Header.Height, "a client or a newer validator"
+	}
+	if next := r.env.Log.Height() + 1; r.anchor.Height > next || r.anchor.Height == next && !hasVotes {
+		return r.anchor.Height, "its anchor"
+	}
+	return 0, ""
+}
+
+func (r *Rejoiner) awaitOperators(height uint64, by string) {
 	r.wait = &Wait{For: "operators", Advice: fmt.Sprintf("a quorum is at height %d, but %s shows a seal of height %d that it lacks: going on would seal a second log; "+
 		`find a disk that has those blocks or, if the scheme accepts their loss, follow "Restarting the log" in the operators' guide`, r.env.Log.Height(), by, height)}
 	if !r.env.Now.Before(r.nextHello) {
 		r.env.Event("disks_old", "%s", r.wait.Advice)
 	}
-	return true
 }
 
 // shownSeal returns nil once the log has retired so many of its signers' keys that it may be a thief's.

@@ -45,6 +45,17 @@ func KeepsUndated(index Index) bool {
 type SealKeeper interface {
 	LastSeal() *proof.Sealed
 	KeepSeal(*proof.Sealed) error
+	// NoteSighting gives what the next KeepSeal saves with its seal.
+	NoteSighting(Sighting)
+	LastSighting() Sighting
+}
+
+// Sighting is what a folder can vouch for after a restart: the last header that it saw while that was new, as its processor's writer.
+// The header's fields are zero if it has seen none, or if another client has become the writer since, and so may have seen more.
+type Sighting struct {
+	Height     uint64
+	Time       int64
+	Generation uint64 // the last that a client with this folder held
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.

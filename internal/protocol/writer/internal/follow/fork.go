@@ -23,6 +23,7 @@ type Witness struct {
 	seal    *proof.Sealed  // the highest that has been verified, in this run or an earlier one; nil if there is none
 	place   chain.Place    // of that seal
 	movedAt time.Time      // when a block last came
+	seen    env.Sighting   // see word.go
 
 	recent  *proof.Header // see Recent
 	started time.Time
@@ -43,7 +44,7 @@ func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 	w := &Witness{env: f.env, head: f.peers.head, fetcher: f, stored: stored, probes: map[ledger.ValidatorID]*probe{}}
 	w.shown, w.invited, w.started = map[ledger.ValidatorID]bool{}, map[ledger.ValidatorID]bool{}, f.env.Now
 	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
-		if w.seal = w.keeper.LastSeal(); w.seal != nil {
+		if w.seal, w.seen = w.keeper.LastSeal(), w.keeper.LastSighting(); w.seal != nil {
 			w.place = chain.PlaceOf(&w.seal.Header)
 		}
 	}

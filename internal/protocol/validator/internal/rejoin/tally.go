@@ -1,0 +1,118 @@
+package rejoin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// The state may be a snapshot's, so it must not choose its own witnesses. Every processor of the roster counts, under every protocol,
+// whether it has paid or not, and whether it is suspended or not.
+
+const (
+	// A client was watching when the log stopped if it saw a header within nearTime or nearBlocks of the last.
+	nearTime   = time.Minute
+	nearBlocks = 100
+	// firstStart is for how long after its last block a log that no processor has used may still be in its first start. Nobody
+	// has watched such a log, so one processor's word is enough for it, on whatever folder.
+	firstStart = 5 * time.Minute
+)
+
+// stance is how a processor stands on a question.
+type stance int
+
+const (
+	silent stance = iota
+	unaware
+	consents
+	dissents
+)
+
+// stanceOnLog judges a word on whether this validator's log has lost a block.
+func (r *Rejoiner) stanceOnLog(w word) stance {
+	last := r.place()
+	switch {
+	case w.highest > last.Height+1:
+		return dissents
+	case w.latest >= last.Time-int64(nearTime), w.watched > 0 && w.watched+nearBlocks >= last.Height,
+		w.ordered && last.Height == r.env.Log.Roster().Order().Height, r.unused():
+		return consents
+	}
+	return unaware
+}
+
+// unused reports whether this start has come soon after the last block of a log in which no processor has written.
+func (r *Rejoiner) unused() bool {
+	for i, book := range r.env.Log.Books().Books {
+		if ledger.BookOwner(i) != ledger.Authority && !book.Bundles.IsZero() {
+			return false
+		}
+	}
+	return r.startedAt.Sub(time.Unix(0, r.place().Time)) < firstStart
+}
+
+// tally is how the processors stand on a question.
+type tally struct {
+	all, consenting             int
+	needed                      int // more that must consent
+	silent, unaware, dissenting []ledger.ProcessorID
+	// halfDissent is true if half of all do, or half of those that have paid and are not suspended. It outweighs a waiver.
+	halfDissent bool
+}
+
+func (r *Rejoiner) tally(judge func(word) stance) (t tally) {
+	books, paying, objecting := r.env.Log.Books(), 0, 0
+	for i := range books.Books {
+		p, s := ledger.BookOwner(i), silent
+		if p == ledger.Authority {
+			continue
+		}
+		if w, spoke := r.processors[p]; spoke {
+			s = judge(w)
+		}
+		switch t.all++; s {
+		case silent:
+			t.silent = append(t.silent, p)
+		case unaware:
+			t.unaware = append(t.unaware, p)
+		case consents:
+			t.consenting++
+		case dissents:
+			t.dissenting = append(t.dissenting, p)
+		}
+		if !books.Books[i].Bundles.IsZero() && !books.Pending.Suspended(p) {
+			if paying++; s == dissents {
+				objecting++
+			}
+		}
+	}
+	t.halfDissent = 2*len(t.dissenting) >= t.all || objecting > 0 && 2*objecting >= paying
+	switch t.needed = (t.all+1)/2 - t.consenting; {
+	case r.env.Log.Height() == 0:
+		t.needed = 0
+	case r.unused():
+		t.needed = min(t.needed, len(t.dissenting)+1-t.consenting)
+	}
+	return t
+}
+
+// unconfirmed returns those that neither consent nor dissent.
+func (t *tally) unconfirmed() []ledger.ProcessorID {
+	return slices.Sorted(slices.Values(slices.Concat(t.silent, t.unaware)))
+}
+
+func (t *tally) describe(dissent string) string {
+	var parts []string
+	add := func(who []ledger.ProcessorID, what string) {
+		if len(who) > 0 {
+			parts = append(parts, fmt.Sprint(who, " ", what))
+		}
+	}
+	add(t.silent, "are silent")
+	add(t.unaware, "have only gateways that did not see the log stop")
+	add(t.dissenting, dissent)
+	return "processors " + strings.Join(parts, ", and ")
+}
