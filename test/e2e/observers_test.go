@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -59,12 +60,20 @@ func statusAfterOutage(t *testing.T, validators []*memfleet.Validator) (status n
 func TestAfterABlackoutHalfOfTheProcessorsMustSpeak(t *testing.T) {
 	withProcessorsGone(t, func(t *testing.T, f *memfleet.Fleet) {
 		f.Client(1, client.Options{})
-		time.Sleep(time.Second)
+		stopped := f.Gateway(2, gateway.Config{})
+		time.Sleep(5 * time.Second)
+		stopped.Kill()
 		status := statusAfterOutage(t, f.Validators)
 		if w := status.Waits; status.Voting || w == nil || w.Needed != 1 || !slices.Equal(w.Silent, []ledger.ProcessorID{0, 2}) {
 			t.Fatalf("it votes: %t, and waits for %+v", status.Voting, w)
 		}
-		payWithin(t, f.Client(2, client.Options{}), 2, 10*time.Second)
+		empty := f.Client(0, client.Options{})
+		time.Sleep(10 * time.Second)
+		if err := f.Validators[0].Get("/status", &status); err != nil || status.Voting {
+			t.Fatalf("it votes on the word of a client that has seen nothing: %v", err)
+		}
+		stopped.Start()
+		payWithin(t, empty, 0, 10*time.Second)
 	})
 }
 

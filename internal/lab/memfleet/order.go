@@ -13,8 +13,8 @@ import (
 )
 
 // RestartLog stalls the log, and gives every validator a restart order that keeps all its blocks, and may suspend processors.
-// It does not wait for the next block.
-func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) {
+// It returns the order, and does not wait for the next block.
+func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) proof.Trust {
 	for _, v := range f.Validators {
 		v.Stop()
 	}
@@ -40,6 +40,7 @@ func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) {
 		v.order = &node.Order{Trust: trust, Begun: setup.OrderMark(f.Dir.ValidatorConfig(v.ID), trust.Roster.Hash)}
 		v.Start()
 	}
+	return trust
 }
 
 // Amendment returns one that all founding operators have approved. It follows those that earlier calls have returned.
@@ -55,8 +56,8 @@ func (f *Fleet) approved(roster *ledger.Roster, changes founding.Changes) *ledge
 	review, err := proposal.Review(f.Genesis)
 	f.must(err)
 	var approvals []*founding.Approval
-	for operator := range roster.Operators {
-		key, err := config.LoadLongTermKey(f.Dir.OperatorKey(operator), config.Operator)
+	for _, operator := range roster.Approvers() {
+		key, err := config.LoadLongTermKey(f.Dir.OperatorKey(int(operator)), config.Operator)
 		f.must(err)
 		approval, err := review.Approve(key)
 		f.must(err)

@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+var disasterSeeds = flag.Int("disaster.seeds", 6, "runs of the test of blackouts and snapshots")
+
+// disaster is a network that waits for its processors as in production.
+type disaster struct {
+	*memfleet.Fleet
+	t             *testing.T
+	random        *rand.Rand
+	mains, spares []*memfleet.Gateway // by processor
+}
+
+// The seed draws the protocol, who has gone live by when, each machine's age, and which gateways survive and speak first.
+// Whole disks must go on by themselves. Snapshots must seal nothing, until operators give an order.
+func TestOnlyWholeDisksGoOnWithoutAnOrder(t *testing.T) {
+	for seed := range uint64(*disasterSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 801))
+			processors, protocol := 2+random.IntN(4), ledger.Protocol5+ledger.Protocol(random.IntN(int(ledger.LatestProtocol-ledger.Protocol5)+1))
+			flags := fmt.Sprintf("--committees=1 --committee-size=4 --processors=%d --accounts=100 --protocol=%d", processors, protocol)
+			memfleet.Test(t, flags, func(t *testing.T, f *memfleet.Fleet) {
+				d := &disaster{Fleet: f, t: t, random: random}
+				snapshots := d.live(processors)
+				d.blackout()
+				d.setBack(snapshots)
+				d.restartByOrder()
+			})
+		})
+	}
+}
+
+func (d *disaster) pays(p int, g *memfleet.Gateway) bool {
+	ctx, cancel := context.WithTimeout(d.t.Context(), 30*time.Second)
+	defer cancel()
+	from := ledger.Account{Processor: ledger.ProcessorID(p)}
+	request := api.Transfers{Transfers: []api.Transfer{{Key: client.NewKey(), From: from, To: ledger.Account{Index: 1}, Amount: 1}}}
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		var answer api.Results
+		if g.Caller.Post(ctx, "/v1/transfers?wait=2s", request, &answer) == nil && answer.Results[0].Posted() {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *disaster) mustPay(when string, p int) {
+	d.t.Helper()
+	if !d.pays(p, d.mains[p]) {
+		d.t.Fatalf("%s, processor %d cannot pay; a validator waits for %+v", when, p, d.statuses()[0].Waits)
+	}
+}
+
+func (d *disaster) statuses() []node.Status {
+	all := make([]node.Status, len(d.Validators))
+	for i, v := range d.Validators {
+		if err := v.Get("/status", &all[i]); err != nil {
+			d.t.Fatal(err)
+		}
+	}
+	return all
+}
+
+// live has processors go live before and after the snapshots, and returns those. The standbys stop as the snapshots are taken.
+func (d *disaster) live(processors int) (snapshots []func()) {
+	goLive := func(until int) {
+		for p := len(d.mains); p < until; p++ {
+			d.mains = append(d.mains, d.Gateway(ledger.ProcessorID(p), gateway.Config{}))
+			d.mustPay("at first", p)
+		}
+	}
+	goLive(1 + d.random.IntN(processors))
+	for p := range processors {
+		d.spares = append(d.spares, d.Gateway(ledger.ProcessorID(p), gateway.Config{Standby: true}))
+		if p >= len(d.mains) || d.random.IntN(2) == 0 {
+			d.spares[p].Wipe()
+		}
+	}
+	time.Sleep(3 * time.Second)
+	for _, v := range d.Validators {
+		if d.random.IntN(4) == 0 {
+			time.Sleep(time.Duration(d.random.IntN(3000)) * time.Millisecond)
+		}
+		snapshots = append(snapshots, v.Snapshot())
+	}
+	for _, g := range d.spares {
+		g.Kill()
+	}
+	goLive(processors)
+	for p := range d.mains {
+		d.mustPay("after the snapshots", p)
+	}
+	time.Sleep(3 * time.Second)
+	return snapshots
+}
+
+func (d *disaster) stopAll() {
+	for _, g := range slices.Concat(d.mains, d.spares) {
+		g.Kill()
+	}
+	for _, v := range d.Validators {
+		v.Kill()
+		v.Settings = []string{"waive_silent=false"}
+	}
+	time.Sleep(time.Duration(d.random.IntN(3)) * time.Hour)
+}
+
+func (d *disaster) startValidators() {
+	for _, v := range d.Validators {
+		v.Start()
+	}
+}
+
+// blackout brings back just half of the processors, and then the rest.
+func (d *disaster) blackout() {
+	d.stopAll()
+	d.startValidators()
+	order := d.random.Perm(len(d.mains))
+	for _, p := range order[:(len(order)+1)/2] {
+		d.mains[p].Start()
+	}
+	d.mustPay("after a blackout", order[0])
+	for _, p := range order {
+		d.mains[p].Start()
+		d.mustPay("later", p)
+	}
+}
+
+// setBack starts spares first, and then the main gateways, of which fewer than half have lost their folders.
+func (d *disaster) setBack(snapshots []func()) {
+	d.stopAll()
+	for _, restore := range snapshots {
+		restore()
+	}
+	d.startValidators()
+	mustWait := func(when string, what ...string) {
+		time.Sleep(20 * time.Second)
+		for id, s := range d.statuses() {
+			if s.Current || s.Waits == nil || !slices.Contains(what, s.Waits.For) {
+				d.t.Fatalf("%s, validator %d has resumed: %t, and waits for %+v", when, id, s.Current, s.Waits)
+			}
+		}
+	}
+	anyone := []string{"processors", "validators"} // an older snapshot finds votes in a newer one that it has forgotten
+	for range 2 { // the second time, they have what they have learnt from the snapshots
+		for _, g := range d.spares {
+			g.Start()
+		}
+		mustWait("with only spares", anyone...)
+	}
+	order := d.random.Perm(len(d.mains))
+	for _, p := range order[:(len(order)-1)/2] {
+		d.mains[p].Wipe()
+		d.mains[p].Start()
+	}
+	mustWait("with empty gateways too", anyone...)
+	d.mains[order[len(order)-1]].Start()
+	mustWait("with a lost seal", "operators")
+}
+
+func (d *disaster) restartByOrder() {
+	for _, g := range slices.Concat(d.mains, d.spares) {
+		g.Wipe()
+	}
+	order := d.RestartLog()
+	for p, g := range d.mains {
+		if err := anchors.Write(config.RosterFileOf(d.Dir.ProcessorKey(ledger.ProcessorID(p))), order); err != nil {
+			d.t.Fatal(err)
+		}
+		g.Start()
+	}
+	d.mustPay("after the order", 0)
+}
