@@ -36,6 +36,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Who leads the seal](seal-succession.md): a fixed order from the roster, since liars can steer any ranking.
 - [Rejoining by a sealed nonce](rejoining.md): every start is amnesia, and ends when a fresh nonce is sealed.
 - [After a gap, silence is not consent](silence-is-not-consent.md): a fleet that has restarted asks half of the processors what they last saw, and what time it is.
+- [Who may vouch for a restored fleet](who-may-vouch-for-a-restored-fleet.md): every processor of the roster counts, and only by a client that saw the log stop.
 - [A restart order retires every earlier signature](restart-orders.md): after lost blocks, operators name the last header, and votes are signed under their order.
 - [Seeds that passed by luck](seeds-that-passed-by-luck.md): alarms go round a lane, a full budget shuns nobody, and testimonies get a model and a liar.
 - [A tight quorum waits for its slowest](a-tight-quorum.md): execute ahead, put the leader first, and make a replay cheap.

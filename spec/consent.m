@@ -1,12 +1,14 @@
 -- Every machine restarts, any number of them from snapshots, and nobody shows a seal in time. Only the processors' words are left.
 --
--- shown.m has what a seal does. Here a validator may resume if half of the processors in use name no height above its own plus one,
+-- shown.m has what a seal does. Here a validator may resume if half of all processors saw the log stop at its height or the next,
 -- or if more than f validators vote at its height. Liars of both kinds say whatever helps, or nothing.
 
 type
   Flaw: enum {
     None,
     Silence,   -- A processor that says nothing consents.
+    Spares,    -- So does one with a client that has seen nothing, or only what the snapshots have shown it.
+    OnlyUsed,  -- Only those that had paid before the snapshots are counted.
     OneShort,  -- One processor fewer than half will do.
     FVouch,    -- So will f validators.
     AnyHeight, -- Those may vote at any height.
@@ -19,14 +21,14 @@ const
   HONEST: 3;
   LIARS: 1;
   WITNESSES: 3;  -- Honest processors that have seen the last seal.
-  FORGETFUL: 1;  -- Honest ones that have seen any earlier one, or none.
+  FORGETFUL: 1;  -- Honest ones whose only folder is from the snapshots' own time.
   PERJURERS: 1;
   SURVIVOR: false;  -- One honest validator was cut off at some height, and has not restarted.
   LAST_HEIGHT: 3;
 
   FAULTS: (HONEST + LIARS - 1) / 3;
-  IN_USE: WITNESSES + FORGETFUL + PERJURERS;
-  HALF: (IN_USE + 1) / 2;
+  ALL: WITNESSES + FORGETFUL + PERJURERS;
+  HALF: (ALL + 1) / 2;
 
 type
   Validator: scalarset(HONEST);
@@ -53,8 +55,8 @@ end;
 
 function Consent(height: Height; heard: 0 .. WITNESSES; helped: boolean): boolean;
 begin
-  return (top <= height + 1 ? heard : 0) + (FLAW = Silence ? WITNESSES - heard : 0) + FORGETFUL + (helped ? PERJURERS : 0)
-      >= (FLAW = OneShort ? HALF - 1 : (FLAW = Everyone ? IN_USE : HALF))
+  return (top <= height + 1 ? heard : 0) + (FLAW = Silence | FLAW = Spares & top > height + 1 ? WITNESSES - heard : 0) + FORGETFUL + (helped ? PERJURERS : 0)
+      >= (FLAW = OneShort ? HALF - 1 : (FLAW = Everyone ? ALL : (FLAW = OnlyUsed ? (FORGETFUL + PERJURERS + 1) / 2 : HALF)))
     & (helped | FLAW != BareWord);
 end;
 

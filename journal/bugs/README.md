@@ -401,3 +401,8 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [847: small memos took gigabytes, and long answers stopped a payment file](bug-847-memos-that-unpack-to-megabytes.md)
 - [863: while the authority is suspended, a bank with a replaced key can send no message](bug-863-a-suspended-authority-releases-nothing.md)
 - [895: a caller took the key of a deposit's sign, and stopped its bank's messages](bug-895-taken-signs.md)
+- [801: spare gateways consented to a second log](bug-801-spare-gateways-consented.md)
+- [802: a snapshot chose its own witnesses](bug-802-a-snapshot-chose-its-witnesses.md)
+- [804: a flag outweighed a gateway's seal of the last block](bug-804-a-flag-outweighed-the-last-seal.md)
+- [810: a jump of the clocks was sealed although processors objected](bug-810-a-jump-of-the-clocks-was-sealed.md)
+- [868: a waiting validator did not say why](bug-868-a-waiting-validator-did-not-say-why.md)

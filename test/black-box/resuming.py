@@ -178,7 +178,9 @@ def witnesses(r):
         stands_still(s, "R1", 10, "processors", "with two processors of five")
         each(gateways(3), Process.wipe)
         each(gateways(3), Process.start)
-        s.claim("R1", s.pays(s.payer, 20), "the log moves once a third has started, on an empty folder")
+        stands_still(s, "R1", 6, "processors", "with a third on an empty folder")
+        each(gateways(4), Process.start)
+        s.claim("R1", s.pays(s.payer, 20), "the log moves once a third has started on its own folder")
     for _ in range(2):
         with r.fault("every machine is set back to a snapshot", "O4", "B2", within=20):
             each(r.all, Process.pause)

@@ -161,7 +161,7 @@ func (d *disaster) setBack(snapshots []func()) {
 		}
 	}
 	anyone := []string{"processors", "validators"} // an older snapshot finds votes in a newer one that it has forgotten
-	for range 2 { // the second time, they have what they have learnt from the snapshots
+	for range 2 {                                  // the second time, they have what they have learnt from the snapshots
 		for _, g := range d.spares {
 			g.Start()
 		}

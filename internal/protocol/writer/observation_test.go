@@ -99,8 +99,11 @@ func TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter(t *testing.T) {
 	for _, name := range []string{"writer", "standby", "deposed", "empty", "empty"} { // the second time, it has what it has learnt
 		u := start(name)
 		w.run(5 * time.Second)
-		if word, _ := u.inquire(height); word == nil || u.head.Cursor().Height != height || (word.Time != 0) != (name == "writer") {
-			t.Errorf("the folder of the %s, at height %d of %d, answers %+v", name, u.head.Cursor().Height, height, word)
+		for _, asker := range []uint64{height, height - 3} {
+			if word, _ := u.inquire(asker); word == nil || u.head.Cursor().Height != height || (word.Time != 0) != (name == "writer") {
+				t.Errorf("the folder of the %s, at height %d of %d, answers %+v", name, u.head.Cursor().Height, height, word)
+			}
+			w.run(time.Second)
 		}
 	}
 }

@@ -28,7 +28,10 @@ func (w *Witness) word(height uint64) *wire.Observation {
 	last, newest, since := w.highest(), w.head.newest, w.head.since
 	switch order := newest.Order(); {
 	case last.Height > height+1:
-		word := &wire.Observation{Height: last.Height, Position: last.Position, Time: last.Time}
+		word := &wire.Observation{Height: last.Height, Position: last.Position}
+		if last.Height == w.seen.Height { // a time makes it a sighting, for when the validator has caught up
+			word.Time = w.seen.Time
+		}
 		if w.seal != nil && w.place.Height == last.Height {
 			word.Roster = w.seal.Header.Roster
 		}
