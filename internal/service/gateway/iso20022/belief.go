@@ -6,12 +6,14 @@ import (
 )
 
 // This file holds what another processor says of a payment, in an answer, a return, a recall or its resolution, against what the
-// reader's gateway knows of it. A bank may book by any amount or account that it is given, so one that cannot be confirmed is left out.
+// reader's gateway knows of it. A bank may book by any amount or account that it is given, so one that cannot be confirmed loses its element.
 
 const (
-	unconfirmed = "Some of what its sender said of the payment is left out, since this gateway cannot confirm it."
-	tooRepeated = "Some of its details are left out, since their sender has repeated texts beyond what a memo can hold."
-	sendAlone   = "The payee said more than this report can hold. Send this payment alone to get it all."
+	untrue       = "What its sender said of the payment is left out, since that does not fit the payment."
+	incomparable = "Some of what its sender said of the payment is left out, since this gateway cannot read that one's memo."
+	unconfirmed  = "Its sender also said this of the payment, which this gateway cannot confirm:"
+	tooRepeated  = "Some of its details are left out, since their sender has repeated texts beyond what a memo can hold."
+	sendAlone    = "The payee said more than this report can hold. Send this payment alone to get it all."
 )
 
 // maxAnswers is about the most bytes that the payees' answers take in one report. Each has an equal part, so no payee takes another's.
@@ -26,8 +28,8 @@ func (s *Scheme) Believed(answer Details, transactions int, payment func() *Paym
 	if answer.cut {
 		e.add(leaf(note, tooRepeated))
 	}
-	if e.child("OrgnlTxRef") != nil && !s.confirm(e, payment()) {
-		e.add(leaf(note, unconfirmed))
+	if e.child("OrgnlTxRef") != nil {
+		s.confirm(StatusReport, e, payment())
 	}
 	if e.written(0) > maxAnswers/transactions {
 		var codes []*element
@@ -39,26 +41,38 @@ func (s *Scheme) Believed(answer Details, transactions int, payment func() *Paym
 	return Details{root: e}
 }
 
-// confirm takes from a transaction what it says of a payment's amounts and accounts, unless that is so. It reports whether all is.
-func (s *Scheme) confirm(e *element, p *Payment) (whole bool) {
+// confirm takes from a transaction of a family what it says of a payment's amounts and accounts, unless that is so. A note takes its
+// place. That quotes whatever a sound gateway carries unchecked, so no element is lost.
+func (s *Scheme) confirm(f Family, e *element, p *Payment) {
 	var said Original
 	n, r := node{element: e}.quiet(), &reader{Scheme: s}
 	if r.describe(&said, n); *n.fault != nil || !said.FitsLog(p) || !p.Unread && !said.FitsDetails(p) {
-		return e.take("OrgnlTxRef", "RtrChain") == nil // no gateway sends such a transaction
+		e.take("OrgnlTxRef", "RtrChain") // no gateway sends such a transaction
+		e.add(leaf(layouts[f].note, untrue))
+		return
 	}
-	whole = true
+	reason, line, _ := strings.Cut(layouts[f].note, "/")
+	var quoted []*element
 	for _, stated := range e.take("OrgnlTxRef", "RtrChain") {
 		kept := empty(stated.name)
 		for _, part := range stated.children {
 			if r.confirms(stated.name, part, p) {
 				kept.add(part)
-			} else {
-				whole = false
+				continue
 			}
+			part.walk(stated.name, func(path string, text *element) {
+				for piece := range slices.Chunk([]rune(strings.TrimSpace(path+": "+text.text+" "+text.currency())), maxReasonText) {
+					quoted = append(quoted, leaf(line, string(piece)))
+				}
+			})
 		}
 		e.add(kept)
 	}
-	return whole
+	if quoted != nil && p.Unread {
+		e.add(leaf(layouts[f].note, incomparable))
+	} else if quoted != nil {
+		e.add(branch(reason, slices.Insert(quoted, 0, leaf(line, unconfirmed))...))
+	}
 }
 
 // confirms judges one part of an OrgnlTxRef or a RtrChain, which FitsLog has passed.

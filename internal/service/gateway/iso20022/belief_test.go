@@ -44,7 +44,7 @@ func writeAll(t *testing.T, original Payment, said func(Family) Details) map[Fam
 	return all
 }
 
-// Every false amount and account has the digits 666, and nothing that is true has them.
+// Every false amount and account has the digits 666, and nothing that is true has them. Only a note may quote one.
 func TestNoAmountOrAccountOfAnotherProcessorsIsBelieved(t *testing.T) {
 	const debtor, creditor = "NL91ABNA0417164300", "IE29AIBK93115212345678"
 	iban := func(name, text string) *element { return leaf(name+"/Id/IBAN", text) }
@@ -109,10 +109,13 @@ func TestNoAmountOrAccountOfAnotherProcessorsIsBelieved(t *testing.T) {
 			return throughMemo(t, parts...)
 		})
 		for f, message := range written {
+			noted := false
 			message = strings.Join(slices.DeleteFunc(strings.Split(message, "\n"), func(line string) bool {
-				return strings.Contains(line, "<MsgId>") || f == "camt.053" && strings.HasPrefix(line, "      <Id>") // random, or a hash
+				isQuoted := !p.Unread && strings.Contains(line, "<AddtlInf>")
+				noted = noted || strings.Contains(line, "of the payment")
+				return isQuoted || strings.Contains(line, "<MsgId>") || f == "camt.053" && strings.HasPrefix(line, "      <Id>") // random, or a hash
 			}), "\n")
-			lied, noted := inReference > 0 || lies > 0 && f == PaymentReturn, strings.Contains(message, unconfirmed)
+			lied := inReference > 0 || lies > 0 && f == PaymentReturn
 			if strings.Contains(message, "666") || f != "camt.053" && (lied && !noted || !lied && !p.Unread && (noted || !strings.Contains(message, "SALA"))) {
 				t.Fatalf("seed %d, with %d lies, gives\n%s", seed, lies, message)
 			}

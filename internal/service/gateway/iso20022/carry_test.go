@@ -45,6 +45,7 @@ func passOn(t testing.TB, text string) (string, *Fault) {
 		written, err = scheme.PaymentReturn(&p, &original)
 	case StatusReport:
 		payment := Message{CreditTransfer, "pacs.008.001.08", "M", make([]Transaction, 1)}
+		details = scheme.Believed(details, 1, func() *Payment { return &original })
 		written = payment.Report([]Status{StatusOf(7, ledger.Posted, p.Time, details)}, now)
 	}
 	if err != nil {

@@ -180,9 +180,7 @@ func (s *Scheme) refer(f Family, e *element, original *Payment, message string) 
 	if err != nil {
 		return err
 	}
-	if !s.confirm(e, original) {
-		e.add(leaf(layouts[f].note, unconfirmed))
-	}
+	s.confirm(f, e, original)
 	reference := empty("OrgnlTxRef")
 	for _, stated := range e.take("OrgnlTxRef") {
 		reference.add(stated.children...)

@@ -122,8 +122,9 @@ func TestEveryElementOfThePublishedSchemasArrivesOrIsRefusedByName(t *testing.T)
 				}
 				got, fault := passOn(t, before+e.xml+after)
 				leaf := e.path[strings.LastIndex(e.path, "/")+1:]
+				joined := strings.ReplaceAll(got, "</AddtlInf><AddtlInf>", "") // a long note takes several lines
 				switch {
-				case strings.Contains(got, e.text+"</"+leaf+">"), strings.Contains(got, e.path+": "+e.text):
+				case strings.Contains(got, e.text+"</"+leaf+">"), strings.Contains(joined, e.path+": "+e.text):
 					written = append(written, got)
 				case fault != nil && slices.ContainsFunc(refusable, func(name string) bool { return strings.Contains(fault.Path, name) }):
 					refused++
