@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"regexp"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -165,6 +167,117 @@ func TestAReturnIsPendingWhileItsIdentifierIs(t *testing.T) {
 			back := pacs004("R-1", tag("OrgnlClrSysRef", position), amount)
 			response, report := send(t, payee, "POST", messages+"?wait=0s", strings.NewReader(back))
 			want(t, "a return of "+amount, fmt.Sprint(response.StatusCode, " ", document(report).statuses()), "200 PDNG")
+		}
+	})
+}
+
+// Payments draw their identifiers from a few, so most meet a used UETR or TxId.
+func TestARejectionHoldsForEachOfItsIdentifiers(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b, random := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, rand.New(rand.NewPCG(1, 0))
+		gateways := []*api.Caller{b.payer, n.standby(t, 0, 0)}
+		var uetrs []string
+		told, seen, rejected := map[string]string{}, map[string]bool{}, map[string]bool{}
+		status := func(message string) string {
+			report, _ := b.exchange(t, gateways[random.IntN(2)], messages+"?wait=3s", []byte(message))
+			if report.statuses() == "PDNG" && report.position() != 0 {
+				resolve(t, b.payee, answerTo(report.position(), report.position(), api.Accept))
+				return b.send(t, b.payer, message).statuses()
+			}
+			return report.statuses()
+		}
+		for i := range 60 {
+			uetrs = append(uetrs, uuid.NewString())
+			uetr, txID := uetrs[i-random.IntN(min(i, 2)+1)], fmt.Sprint("T", i-random.IntN(3))
+			transaction := credit(i, tag("TxId", txID)+tag("UETR", uetr), []string{"1", "1", "500", "1.0001"}[random.IntN(4)], "")
+			message := pacs008(transaction)
+			told[message] = status(message)
+			if seen[told[message]] = true; told[message] == "ACSC" {
+				want(t, "whether a rejected identifier is paid", rejected[uetr] || rejected[txID], false)
+				continue
+			}
+			rejected[uetr], rejected[txID] = true, true
+			for _, names := range []string{tag("OrgnlUETR", uetr), tag("OrgnlTxId", txID), tag("OrgnlTxId", txID) + tag("OrgnlUETR", uetr)} {
+				if got := status(pacs028(t, names)); told[message] != "RJCT AM05" {
+					want(t, "an inquiry about "+told[message], got[:4], "RJCT")
+				}
+			}
+		}
+		for message, was := range told {
+			want(t, "a copy", status(message), was)
+		}
+		want(t, "the kinds of status", len(seen), 4)
+
+		ids := tag("TxId", "U") + tag("UETR", uuid.NewString())
+		want(t, "a payment without cover", status(pacs008(credit(70, ids, "500", ""))), "RJCT AM04")
+		report := b.send(t, b.payer, pacs008(credit(70, ids, "5", "")))
+		want(t, "its correction", fmt.Sprint(report.statuses(), " ", report.advises("UETR and TxId")), "RJCT AM04 true")
+	})
+}
+
+func TestAReturnGetsOnlyItsOwnStatus(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}
+		returnOf := func(position uint64) string {
+			named := tag("OrgnlGrpInf", tag("OrgnlMsgId", fmt.Sprint("TIDEWATER-", position))+tag("OrgnlMsgNmId", "pacs.008.001.08"))
+			return strings.Replace(pacs004("R-1", "", "1"), "</GrpHdr>", "</GrpHdr>"+named, 1)
+		}
+		before := b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "T-0"), "1", "")))
+		_, paid := b.settle(t, 1, "1")
+		want(t, "the return", b.send(t, b.payee, returnOf(paid)).statuses(), "ACSC")
+		for _, open := range []uint64{before, b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "T-2"), "1", "")))} {
+			want(t, "one of an open hold, under the same RtrId", b.send(t, b.payee, returnOf(open)).statuses(), "RJCT AM05")
+		}
+	})
+}
+
+func TestWhatIsOnlyAskedAboutLogsNothing(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b, open := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, uuid.NewString()
+		uetr, _ := b.settle(t, 1, "1")
+		b.begin(t, b.payer, pacs008(credit(2, tag("TxId", "T-1")+tag("UETR", open), "1", "")))
+		for _, c := range []struct {
+			sender          *api.Caller
+			message, status string
+		}{
+			{b.payee, pacs004("R-1", tag("OrgnlUETR", uetr), "1"), "ACSC"},
+			{b.payee, pacs004("R-2", tag("OrgnlUETR", uetr), "2"), "RJCT AM09"},
+			{b.payer, sample(t, "camt.056", routedUETR, uetr), "ACTC"},
+			{b.payee, sample(t, "camt.029", routedUETR, uetr), "ACTC"},
+			{b.payee, pacs002(open, "ACSP", ""), "ACSC"},
+			{b.payer, pacs008(credit(3, tag("TxId", "T-1")+tag("UETR", uuid.NewString()), "1", "")), "RJCT AM05"},
+		} {
+			ask := func() string {
+				report, _ := b.exchange(t, c.sender, messages+"?only_logged=true&wait=5s", []byte(c.message))
+				return report.statuses()
+			}
+			before := logEnd(t, c.sender)
+			want(t, "asking about "+c.message, fmt.Sprint(ask(), " ", logEnd(t, c.sender)-before-1), "PDNG 0")
+			want(t, "sending it", b.send(t, c.sender, c.message).statuses(), c.status)
+			want(t, "asking again", ask(), c.status)
+		}
+	})
+}
+
+func TestAGatewayThatIsCutOffCallsNoMessageInvalid(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		cut := []*memfleet.Gateway{n.ready(t, 0, gateway.Config{Standby: true}), n.ready(t, 1, gateway.Config{Standby: true})}
+		b, uetr := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, uuid.NewString()
+		_, paid := b.settle(t, 1, "1")
+		time.Sleep(time.Second)
+		for _, g := range cut {
+			defer g.HoldDialled()()
+		}
+		payment, back := pacs008(credit(2, tag("UETR", uetr), "1", "")), pacs004("R-1", tag("OrgnlClrSysRef", paid), "1")
+		b.begin(t, b.payer, payment)
+		b.send(t, b.payee, pacs002(uetr, "ACSP", ""))
+		b.send(t, b.payee, back)
+		for range 4 {
+			for message, g := range map[string]*memfleet.Gateway{payment: cut[0], pacs002(uetr, "ACSP", ""): cut[1], back: cut[1]} {
+				faulty := strings.Replace(message, "</GrpHdr>", "<Novel/></GrpHdr>", 1)
+				response, text := send(t, g.Caller, "POST", messages+"?wait=1s", strings.NewReader(faulty))
+				want(t, string(text), response.StatusCode, http.StatusServiceUnavailable)
+			}
 		}
 	})
 }

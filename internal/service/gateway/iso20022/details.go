@@ -76,6 +76,9 @@ func (d *Details) Encode() []byte {
 	if elements == nil {
 		elements = encodeElements(d.root)
 	}
+	if elements == nil {
+		elements = []byte{0} // an empty core
+	}
 	data := append(append(append(make([]byte, 0, detailsStart+len(elements)+padding), detailsVersion), d.Digest[:]...), elements...)
 	spaced := d.Trimmed != d.Digest && len(data)+dueEnd+len(d.Trimmed) < maxDetails
 	if d.due != 0 && len(data)+dueEnd < maxDetails || spaced {

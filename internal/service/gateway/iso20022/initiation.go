@@ -45,7 +45,9 @@ func (r *reader) readInitiation(document node) {
 	for i, t := range r.Transactions {
 		if first := cmp.Or(places[t.Entry.Key], places[t.CommonKey()]); first != 0 && t.Identified {
 			body.failf("transactions %d and %d have the same identifiers; give each its own EndToEndId or InstrId, and its own UETR", first, i+1)
-			r.Transactions[i].Identified, r.Transactions[i].NamedBy = false, ""
+			if places[t.CommonKey()] != 0 { // and not only a NOTPROVIDED with space around it
+				r.Transactions[i].Identified, r.Transactions[i].NamedBy = false, ""
+			}
 		}
 		places[t.Entry.Key], places[t.CommonKey()] = i+1, i+1
 	}
@@ -64,7 +66,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 	if at := instruction.quiet().at("ReqdExctnDt/DtTm"); at.present() {
 		as.due = nanoseconds(parseStamp(at.optional()).Time)
 	}
-	scope := []string{r.ID, instruction.at("PmtInfId").optional(), accountName(instruction.at("DbtrAcct"))}
+	scope := fileScope{r.ID, instruction.at("PmtInfId").optional(), instruction.at("DbtrAcct")}
 	for _, sent := range transactions {
 		n := r.alone(sent)
 		r.sources = append(r.sources, source{instruction.element, n.element})
@@ -74,7 +76,7 @@ func (r *reader) readInstruction(instruction node, transactions []node) (read bo
 		t := as.initiated(n, instruction)
 		*n.fault = cmp.Or(misfit, *n.fault)
 		if t.Derived {
-			t.derive(func(space string) ledger.Key { return initiatedKey(scope, n, &t.IDs, space) })
+			scope.name(&t, n.quiet().at("CdtrAcct"))
 			if t.NamedBy = "InstrId or EndToEndId"; !areSound(n, "PmtId/UETR", "PmtId/InstrId", "PmtId/EndToEndId") || t.EndToEnd == "" {
 				t.NamedBy = ""
 			}
@@ -121,9 +123,9 @@ func (r *reader) initiated(sent, instruction node) Transaction {
 // debtorOf returns what tells a payment's debtor from another. An address does not, so a file in which one is corrected is the same.
 func debtorOf(payment *element) string {
 	n := node{element: payment}.quiet()
-	name := strconv.AppendQuote(nil, strings.Trim(accountName(n.at("DbtrAcct")), xmlSpace))
+	name := strconv.AppendQuote(nil, bareAccount(n.at("DbtrAcct")))
 	if _, ours := meantBy(n.at("DbtrAcct")); !ours {
-		name = strconv.AppendQuote(name, strings.TrimSuffix(bicOf(n, "Dbtr").optional(), "XXX"))
+		name = strconv.AppendQuote(name, strings.TrimSuffix(bicOf(n, "Dbtr").word(), "XXX"))
 	}
 	for _, path := range []string{"Dbtr/Nm", "Dbtr/Id", "UltmtDbtr/Nm", "UltmtDbtr/Id"} {
 		if part := n.at(path); part.present() {
@@ -133,24 +135,34 @@ func debtorOf(payment *element) string {
 	return string(name)
 }
 
-// initiatedKey does not depend on a transaction's place, so a file can be split, or corrected and sent again. A customer's identifiers
-// are unique only for that customer. Changing this would make a resent file pay again.
-func initiatedKey(scope []string, n node, id *IDs, space string) ledger.Key {
-	trimmed := func(texts ...string) (all []string) {
-		for _, text := range texts {
-			all = append(all, strings.Trim(text, space))
-		}
-		return all
-	}
-	names := trimmed(id.Instruction, id.EndToEnd)
-	if provided(names[0])+provided(names[1]) == "" {
-		names = trimmed(accountName(n.at("CdtrAcct")))
-	}
-	sum := canon.Sum("message-key", fmt.Appendf(nil, "%s/%q/%q", Initiation, trimmed(scope...), names))
-	return asUETR(ledger.Key(sum[:]))
+// fileScope is what the identifiers of a row are unique within. A customer's are unique only for that customer.
+type fileScope struct {
+	message, instruction string
+	debtor               node // its account
 }
 
-// accountName is the same for both ways to write an account of the ledger.
+// name gives a row its keys. They do not depend on its place, so a file can be split, or corrected and sent again.
+// Changing them would make a resent file pay again.
+func (s *fileScope) name(t *Transaction, creditor node) {
+	key := func(space, debtor, creditor string) ledger.Key {
+		names := []string{strings.Trim(t.Instruction, space), strings.Trim(t.EndToEnd, space)}
+		if provided(names[0])+provided(names[1]) == "" {
+			names = []string{creditor}
+		}
+		scope := []string{strings.Trim(s.message, space), strings.Trim(s.instruction, space), debtor}
+		sum := canon.Sum("message-key", fmt.Appendf(nil, "%s/%q/%q", Initiation, scope, names))
+		return asUETR(ledger.Key(sum[:]))
+	}
+	debtor := bareAccount(s.debtor)
+	t.derive(key("", accountName(s.debtor), accountName(creditor)), key(xmlSpace, debtor, bareAccount(creditor)))
+	if iban := creditor.at("Id/IBAN").word(); isOwnIBAN(iban) {
+		if misspelt := key(xmlSpace, debtor, iban); misspelt != t.CommonKey() && misspelt != t.Entry.Key {
+			t.Misspelt = misspelt
+		}
+	}
+}
+
+// accountName is the same for both ways to write an account of the ledger, unless that has space around it.
 func accountName(n node) string {
 	if account, ours := accountOf(n.quiet()); ours {
 		return account.String()

@@ -42,8 +42,8 @@ func (o *Original) Claims() []ledger.Key {
 	if o.transaction == "" {
 		return nil
 	}
-	key := (&reader{Message: Message{Family: CreditTransfer}}).key("TxId", o.transaction)
-	return slices.Compact([]ledger.Key{key(""), key(xmlSpace)})
+	asSent, bare := (&reader{Message: Message{Family: CreditTransfer}}).keys("TxId", o.transaction)
+	return slices.Compact([]ledger.Key{asSent, bare})
 }
 
 // NotLogged answers an inquiry that finds no payment. It is not final, since the payment may be on its way through any gateway.

@@ -32,13 +32,7 @@ func likenessOf(e *ledger.Entry, message, creditor string, id IDs) Likeness {
 }
 
 // creditorOf tells apart the rows of a file that have no identifiers.
-func creditorOf(payment node) string {
-	n := payment.quiet().at("CdtrAcct")
-	if account, ours := meantBy(n); ours {
-		return account.String()
-	}
-	return accountText(n)
-}
+func creditorOf(payment node) string { return bareAccount(payment.quiet().at("CdtrAcct")) }
 
 func visibleLikeness(e *ledger.Entry) Likeness {
 	return likeness(e, fmt.Sprint(e.Returns, e.To.Processor), e.Reference)

@@ -35,7 +35,8 @@ type Original struct {
 // saidAccounts are those that a transaction gives one party of its payment.
 type saidAccounts struct {
 	ours      []ledger.Account
-	customers []string // that a bank keeps itself
+	customers []string         // as bareAccount has them; a bank keeps them itself, unless they had space around them
+	padded    []ledger.Account // of its agent, with space around them
 }
 
 // deliveryPrefix and a position make the MsgId of a message that is delivered. So an answer in a version that has no UETR
@@ -120,7 +121,7 @@ func (r *reader) describe(o *Original, n node) {
 
 func (a *saidAccounts) describe(party string, own, agents node) {
 	a.note(own, agents)
-	if _, ours := accountOf(agents); agents.present() && !ours && a.customers != nil {
+	if _, ours := meantBy(agents); agents.present() && !ours && a.customers != nil {
 		agents.rejectf(WrongAccount, "this or %sAcct was an account of the ledger; give both as they were delivered", party)
 	}
 }
@@ -129,14 +130,19 @@ func (a *saidAccounts) note(own, agents node) {
 	if account, ours := accountOf(own); ours {
 		a.ours = append(a.ours, account)
 	} else if own.present() {
-		a.customers = append(a.customers, accountText(own))
+		a.customers = append(a.customers, bareAccount(own))
 	}
 	if account, ours := accountOf(agents); ours {
 		a.ours = append(a.ours, account)
+	} else if account, meant := meantBy(agents); meant {
+		a.padded = append(a.padded, account)
 	}
 }
 
-func accountText(n node) string { return n.at("Id/IBAN").or(n.at("Id/Othr/Id")).optional() }
+// nameOnly reports whether each customer's account is the one in a payment's details, or else is the ledger's account of that party.
+func (a *saidAccounts) nameOnly(stated node, settled ledger.Account) bool {
+	return !slices.ContainsFunc(a.customers, func(said string) bool { return said != bareAccount(stated) && said != settled.String() })
+}
 
 // FitsLog reports whether a payment, which UETR and Positions have led to, is as the transaction describes it, as far as
 // that can be told without its memo.
@@ -149,7 +155,7 @@ func (o *Original) FitsLog(p *Payment) bool {
 func (o *Original) FitsDetails(p *Payment) bool {
 	return fits(o.instruction, p.Details.text("PmtId/InstrId")) && fits(o.endToEnd, p.endToEnd()) &&
 		fits(o.transaction, p.Details.text("PmtId/TxId")) &&
-		allAre(o.debtor.customers, accountText(p.Details.at("DbtrAcct"))) && allAre(o.creditor.customers, accountText(p.Details.at("CdtrAcct")))
+		o.debtor.nameOnly(p.Details.at("DbtrAcct"), p.From) && o.creditor.nameOnly(p.Details.at("CdtrAcct"), p.To)
 }
 
 // RestoreTxID gives a payment whose memo cannot be read the TxId that a transaction has rightly said of it.
@@ -162,6 +168,7 @@ func (p *Payment) RestoreTxID(o *Original) {
 func (o *Original) Agrees(p *Payment) bool {
 	last := logTime(max(p.Time, p.HoldUntil)).Add(widestZone + nearMidnight)
 	return (o.settledOn == nil || *o.settledOn == p.From || *o.settledOn == p.To) && allAre(o.sums, p.Amount) &&
+		allAre(o.debtor.padded, p.From) && allAre(o.creditor.padded, p.To) &&
 		(!o.isReturn || p.Returns != 0) && (p.Deadline == Void && p.Memo == "" || o.agreesOnAcceptance(p)) && // a rejection states no time
 		(p.Deadline == Void || !slices.ContainsFunc(o.dates, func(date stamp) bool { return date.After(last) }))
 }

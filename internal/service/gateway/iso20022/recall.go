@@ -69,7 +69,7 @@ func (r *reader) readCases(document node) {
 		t := r.original(n, node{fault: n.fault})
 		t.Original.requireName(n)
 		t.Transaction = identifier(n.at("CxlId").or(n.at("CxlStsId")))
-		t.derive(r.key("Id", t.Transaction))
+		t.derive(r.keys("Id", t.Transaction))
 		t.Identified, t.Answer = *n.fault == nil, answer
 		if areSound(n, "CxlId") && r.Family == Recall {
 			t.NamedBy = "CxlId"

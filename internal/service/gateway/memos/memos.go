@@ -55,9 +55,10 @@ func (k *Keyring) Encrypt(e *ledger.Entry, other ledger.ProcessorID, text, subje
 
 // Recognises reports whether one of the processor's own entries got its memo with a subject, though that memo's key may be lost.
 func (k *Keyring) Recognises(e *ledger.Entry, subject []byte) bool {
-	return slices.ContainsFunc(k.Kept(), func(t keys.Tagger) bool {
+	knows := func(t keys.Tagger) bool {
 		return t.Recognises([]byte(e.Memo), k.memoContext(k.Processor, e.Key), subject)
-	})
+	}
+	return slices.ContainsFunc(k.own(), func(own *keys.MemoPrivate) bool { return knows(own.Tagger()) }) || slices.ContainsFunc(k.Kept(), knows)
 }
 
 // encryptTo takes the other party's keys from the present one back. A former key is never used, since it may have been stolen.

@@ -218,7 +218,7 @@ func (s *Service) entryOf(line *history.Line, earlier *view.Earlier) (*iso20022.
 	}
 	if entry.Change < 0 {
 		payment.ShowToPayer()
-	} else if s.misdirected(payment) {
+	} else if s.misdirected(payment) && !s.paysCustomer(payment, &line.Event) {
 		payment.ShowOnlyTheLedgersAccount()
 	}
 	entry.Payment = *payment

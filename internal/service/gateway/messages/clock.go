@@ -3,6 +3,7 @@ package messages
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -29,6 +30,24 @@ type turnClock struct {
 	first   *ledger.ProcessorID                  // in line, as this page began
 	ended   int                                  // turns, in all pages of the call
 	idle    bool                                 // every payer has had a turn in vain, so waiting for one delays no other
+	stopped map[ledger.ProcessorID]bool          // at an undecided hold, until the log moves
+}
+
+// hasWork reports whether a cursor has a queue that can go on without news from the log.
+func (t *turnClock) hasWork(c *cursor) bool {
+	return slices.ContainsFunc(c.queues, func(q queue) bool { return !t.stopped[q.payer] })
+}
+
+// stop keeps the first payer's messages behind its undecided hold, and without a cursor everyone's. It returns those that can go on.
+func (t *turnClock) stop(c *cursor, rest []history.Event) []history.Event {
+	if t.stopped == nil {
+		t.stopped = map[ledger.ProcessorID]bool{}
+	}
+	if t.stopped[rest[0].Processor] = true; t.inOrder {
+		c.putBack(rest, false)
+		return nil
+	}
+	return c.endTurn(rest)
 }
 
 // beginPage comes before a cursor gives its next page.
@@ -71,10 +90,15 @@ func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, m
 		case err == nil:
 			t.used[e.Processor] += time.Since(began) - eachMessage
 			rest, empty = rest[1:], empty && !given
+		case errors.Is(err, errLongUndecided) && (c.pass(e.Position) || t.inOrder):
+			t.used[e.Processor] += time.Since(began) - eachMessage
+			rest = rest[1:]
+		case errors.Is(err, errUndecided):
+			rest = t.stop(c, rest)
 		case !empty:
 			c.putBack(rest, !t.inOrder)
 			return nil
-		case !errors.Is(err, iso20022.ErrTooLarge) && !errors.Is(err, client.ErrGone):
+		case !isInexpressible(err):
 			return err
 		case !t.inOrder && (t.first == nil || *t.first != e.Processor):
 			failed = append(failed, e.Processor)
@@ -82,8 +106,16 @@ func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, m
 		default:
 			c.putBack(rest[1:], !t.inOrder)
 			c.putLast(e.Processor)
-			return api.Problemf(api.Inexpressible, "%v; read position %d among the events, and go on after it, or with the cursor %s", err, e.Position, c)
+			return inexpressible(err, e.Position, c)
 		}
 	}
 	return nil
+}
+
+func isInexpressible(err error) bool {
+	return errors.Is(err, iso20022.ErrTooLarge) || errors.Is(err, client.ErrGone)
+}
+
+func inexpressible(err error, position uint64, next *cursor) *api.Problem {
+	return api.Problemf(api.Inexpressible, "%v; read position %d among the events, and go on after it, or with the cursor %s", err, position, next)
 }

@@ -3,6 +3,7 @@ package messages
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -30,6 +31,9 @@ func (f *facts) note(m *names, known records) {
 	for _, key := range m.own() {
 		record, found := known[key]
 		f.tookEffect = f.tookEffect || record.Position != 0 && record.Outcome.Succeeded()
+		if m.derived && record.Position != 0 && !slices.ContainsFunc(f.allTaken, func(r client.Result) bool { return r.Key == key }) {
+			f.allTaken = append(f.allTaken, record)
+		}
 		f.underWay = f.underWay || found && record.Position == 0
 	}
 	for _, r := range m.rejections {
@@ -37,6 +41,8 @@ func (f *facts) note(m *names, known records) {
 			f.rejectedBefore = r.code
 		}
 	}
+	f.used |= m.used(func(key ledger.Key) bool { return known[key].Position != 0 })
+	f.lookedUp = true
 	f.trimmedIsFree = len(m.trimmed) > 0 && first(m.trimmed).Position == 0
 	f.lookAlike = max(f.lookAlike, first(m.lostMarks).Position)
 	f.fenced = f.fenced || first(m.fence).Position != 0
@@ -87,11 +93,28 @@ func (x *exchange) readHolders(ctx context.Context) {
 		if len(distant) > 0 && distant[0] == f.taken.Position {
 			distant = distant[1:]
 		}
-		f.holder, _ = x.readHolder(ctx, &x.transactions[i], f.taken, distant) // or it stays pending
+		f.holder, _ = x.findHolder(ctx, &x.transactions[i], f, distant) // or it stays pending
 	}
 }
 
-func (x *exchange) readHolder(ctx context.Context, t *iso20022.Transaction, taken client.Result, next []uint64) (*holder, error) {
+// findHolder prefers a copy. That may have only a former key, or the one without space, while another transaction has the first.
+func (x *exchange) findHolder(ctx context.Context, t *iso20022.Transaction, f *facts, next []uint64) (*holder, error) {
+	first, err := x.readHolder(ctx, t, f.taken, f.returned, next)
+	if err != nil || first.likeness != another {
+		return first, err
+	}
+	for _, record := range f.allTaken {
+		if record.Key == f.taken.Key {
+			continue
+		}
+		if h, err := x.readHolder(ctx, t, record, f.returned, nil); err != nil || h.likeness == same {
+			return h, err
+		}
+	}
+	return first, nil
+}
+
+func (x *exchange) readHolder(ctx context.Context, t *iso20022.Transaction, taken client.Result, returned uint64, next []uint64) (*holder, error) {
 	h := &holder{byClaim: !t.Derived && taken.Key != t.Entry.Key}
 	if h.byClaim && taken.Outcome.Succeeded() { // its TxId is taken, and its UETR is not
 		return h, nil
@@ -101,6 +124,9 @@ func (x *exchange) readHolder(ctx context.Context, t *iso20022.Transaction, take
 	for err == nil && h.Kind == ledger.Claim && h.Linked && (t.Derived || h.byClaim) {
 		h.byClaim = true
 		h.Logged, err = x.Client.EntryAt(ctx, h.Position+1)
+	}
+	if err == nil && t.Entry.Returns == unknownEnd {
+		err = x.learnEnd(ctx, t, returned, h)
 	}
 	if err == nil && (t.Derived || !h.byClaim) && isAlike(t, &h.Entry) {
 		err = x.compare(ctx, t, h)
@@ -123,13 +149,13 @@ func (x *exchange) loggedAs(ctx context.Context, record client.Result, next []ui
 }
 
 // compare finds a holder's likeness. A copy's entry often differs, since its memo has parts of its header, and its hold may be
-// counted from another moment. The digest in the logged memo tells whether it is the same transaction.
+// counted from another moment. The tag of the logged memo tells whether it is the same transaction, or the digest in one that has no tag.
 func (x *exchange) compare(ctx context.Context, t *iso20022.Transaction, h *holder) error {
 	if err := x.Client.AwaitMemoKeys(ctx, h.Position); err != nil {
 		return err
 	}
 	switch details, read := x.decrypt(&h.Entry, h.Position, x.Processor, h.To.Processor); {
-	case read && t.Repeats(&details, h.Time):
+	case read && (x.memos.Recognises(&h.Entry, t.Identity()) || t.Repeats(&details, h.Time)):
 		h.likeness = same
 	case read || !x.mayHoldDetails(ledger.Logged{Entry: h.Entry, Processor: x.Processor}):
 	case x.recognises(ctx, &h.Entry, t):
@@ -159,9 +185,6 @@ func isAlike(t *iso20022.Transaction, logged *ledger.Entry) bool {
 	}
 	if t.ToRouted {
 		sent.To = logged.To
-	}
-	if sent.Returns == unknownEnd && logged.Returns != 0 {
-		sent.Returns = logged.Returns
 	}
 	return sent.Equal(logged) && (t.PaddedAccount || (t.Entry.HoldUntil == 0) == (logged.HoldUntil == 0))
 }

@@ -16,12 +16,19 @@ func (x *exchange) inquire(ctx context.Context) error {
 	overtime, _ := x.overtime(ctx)
 	look := func(i int) {
 		o := &x.transactions[i].Original
-		switch payment, err := x.findEither(overtime, o); {
+		payment, err := x.findEither(overtime, o)
+		fits := payment != nil && (isRejected(o, payment) || o.FitsDetails(payment)) && o.Agrees(payment)
+		if err == nil && !fits && !x.hasLostDetails(payment) {
+			if x.statuses[i], err = x.rejectionOfTxID(overtime, o); x.statuses[i].Final() {
+				return
+			}
+		}
+		switch {
 		case err != nil:
 			x.statuses[i] = undecidedBy(err)
 		case x.hasLostDetails(payment) && !o.FitsDetails(payment):
 			x.statuses[i] = incomparable(payment)
-		case payment == nil || !isRejected(o, payment) && !o.FitsDetails(payment) || !o.Agrees(payment):
+		case !fits:
 			x.statuses[i] = iso20022.NotLogged()
 		case payment.Deadline == iso20022.Void:
 			x.statuses[i] = iso20022.Rejection(rejectionIn(&payment.Entry))
@@ -39,6 +46,26 @@ func (x *exchange) inquire(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// rejectionOfTxID returns a final status if an inquiry gives a TxId that is logged with a rejection, beside a UETR that is free or another's.
+func (s *Service) rejectionOfTxID(ctx context.Context, o *iso20022.Original) (none iso20022.Status, _ error) {
+	if o.Key == (ledger.Key{}) || len(o.Positions) > 0 {
+		return none, nil
+	}
+	byTxID := *o
+	byTxID.Key = ledger.Key{}
+	named, _ := s.sentUnder(ctx, &byTxID) // or it stays pending
+	if named == nil || !isRejected(o, named) {
+		return none, nil
+	}
+	fault := rejectionIn(&named.Entry)
+	if other, err := s.sentUnder(ctx, o); err != nil {
+		return none, err
+	} else if other != nil && other.Outcome.Succeeded() {
+		fault = &iso20022.Fault{Code: iso20022.Duplicate, Reason: anotherTransaction}
+	}
+	return iso20022.Rejection(fault), nil
 }
 
 // isRejected reports whether a payment is named by an identifier that is logged with a rejection. That has no details to compare, and holds for any.

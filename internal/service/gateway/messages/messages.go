@@ -35,7 +35,7 @@ const (
 
 type messageInput struct {
 	call.Upload
-	OnlyLogged bool `query:"only_logged" doc:"Pay and reject nothing of a pacs.008 or pain.001. A transaction that is not logged yet gets PDNG."`
+	OnlyLogged bool `query:"only_logged" doc:"Pay, answer and reject nothing. A transaction that is not logged yet gets PDNG."`
 }
 
 // Resolve implements huma.Resolver.
@@ -160,13 +160,15 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, err
 	}
 	message, err := s.parse(ctx, who, data, now)
+	if message != nil && in.OnlyLogged {
+		message.OnlyAsk()
+	}
 	if err != nil {
-		if statuses := s.recallRefused(in.Request, message, in.OnlyLogged); statuses != nil {
-			return s.report(in.Request, message, statuses, s.CheckCurrent), nil
-		} else if message != nil && s.IsLearning() {
-			return nil, call.Learning()
+		statuses, doubt := s.recallRefused(ctx, in, message)
+		if statuses == nil {
+			return nil, cmp.Or(doubt, err)
 		}
-		return nil, err
+		return s.report(in.Request, message, statuses, s.CheckCurrent), nil
 	}
 	if p := admission.Authorize(in.Request, tokens.Read); p != nil && asks(message) {
 		p.Detail = "with only pay, a message must name each payment by its own UETR, and not just ask for a status: " + p.Detail
@@ -201,23 +203,6 @@ func (s *Service) report(r *http.Request, message *iso20022.Message, statuses []
 		report.Behind = "true"
 	}
 	return report
-}
-
-// recallRefused returns the statuses of a refused message if the log has any of its transactions. It submits only the rejections of the others, and waits
-// only for a moment, since a refusal says nothing of them.
-func (s *Service) recallRefused(r *http.Request, m *iso20022.Message, onlyLogged bool) []iso20022.Status {
-	if m == nil || asks(m) && admission.Authorize(r, tokens.Read) != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), s.MaxLag()/5)
-	defer cancel()
-	ctx = call.Begin(ctx) // so it gets no overtime
-	x := s.exchangeOf(ctx, m, onlyLogged)
-	x.refused = true
-	if x.take(ctx, m.Family) != nil || x.refused {
-		return nil
-	}
-	return x.statuses
 }
 
 // asks reports whether a message could be used to read. Anyone can guess a position, and the statuses would then tell which

@@ -20,6 +20,8 @@ import (
 type finder func(context.Context, *iso20022.Original) (*iso20022.Payment, error)
 
 // original returns the payment that a transaction names. If it returns nil, there is nothing more to find out about the transaction.
+// What the transaction quotes of the payment's memo can give it a fault or make it wait, but never keeps it from being compared with
+// the log, whose answer comes first. Only an answer has no key to compare by.
 func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022.Payment {
 	t := &x.transactions[i]
 	o := &t.Original
@@ -46,10 +48,16 @@ func (x *exchange) original(ctx context.Context, i int, search finder) *iso20022
 			x.blame(i, iso20022.NoOriginal, nothingFits)
 		}
 		return payment
-	case x.hasLostDetails(payment): // this very transaction may have taken effect while the memo could be read
+	case t.NamedBy == "" && x.hasLostDetails(payment): // this very answer may have taken effect while the memo could be read
 		x.statuses[i] = incomparable(payment)
-	case t.NamedBy == "": // an answer, which has no key
+	case t.NamedBy == "":
 		x.decline(i, iso20022.NoOriginal, nothingFits)
+	case x.hasLostDetails(payment):
+		x.facts[i].waits = new(incomparable(payment))
+		return payment
+	case payment != nil:
+		x.blame(i, iso20022.NoOriginal, nothingFits)
+		return payment
 	case early && t.Entry.Amount != 0: // a return, which may have overtaken its payment
 		x.placed, x.facts[i].waits = append(x.placed, i), new(iso20022.NothingToReturn())
 	default:
@@ -75,6 +83,11 @@ const nothingFits = "no payment to this processor, or from it for a recall, fits
 
 func (s *Service) hasLostDetails(p *iso20022.Payment) bool {
 	return p != nil && p.Unread && s.mayHoldDetails(p.Logged)
+}
+
+func (s *Service) hasLostAnswer(end *history.Event) bool {
+	_, read := s.memos.Decrypt(&end.Entry, end.Position, end.Hold.To.Processor, end.Hold.From.Processor)
+	return !read && s.mayHoldDetails(*end)
 }
 
 func incomparable(p *iso20022.Payment) iso20022.Status {
@@ -119,6 +132,9 @@ func (x *exchange) noteEnd(i int, end *history.Event) {
 		return
 	}
 	x.statuses[i] = iso20022.StatusOf(end.Hold.Position, end.Outcome, end.Time, x.answerIn(end))
+	if end.Outcome == ledger.Released && x.hasLostAnswer(end) { // MS03 would say that the payee gave no reason
+		x.statuses[i] = iso20022.Unpaid(end.Hold.Position, "the payee has refused it, and its reasons are in a memo that this gateway's keys cannot read")
+	}
 	if paid := end.Hold.Settled(&end.Entry); paid < end.Hold.Amount {
 		x.statuses[i] = x.statuses[i].InPart(paid, end.Hold.Amount)
 	}

@@ -2,13 +2,15 @@ package messages
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -44,7 +46,7 @@ func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Direct
 	return &call.Answer[api.Directory]{Body: d}, nil
 }
 
-// misdirected reports whether a payment for a customer goes to an account that this processor has not declared for that.
+// misdirected reports whether a payment for a customer goes to an account that this processor does not declare for that now.
 func (s *Service) misdirected(p *iso20022.Payment) bool {
 	if !p.ThroughAgent() {
 		return false
@@ -52,29 +54,73 @@ func (s *Service) misdirected(p *iso20022.Payment) bool {
 	if right, decided := s.routes().Banks.Judge(p); decided {
 		return !right
 	}
-	return !slices.ContainsFunc(s.settlement, func(r api.AccountRange) bool {
-		return r.First.Index <= p.To.Index && p.To.Index <= r.Last
-	})
+	return !s.declares(p.To)
 }
 
-// screen reports whether a misdirected payment is delivered. One that is paid already is, as what it is: a payment to the account
-// that got the money. So is a hold that this processor has accepted. Any other is not. It is refused if it is still open, and the
-// caller may pay.
+func (s *Service) declares(a ledger.Account) bool {
+	return slices.ContainsFunc(s.settlement, func(r api.AccountRange) bool { return r.First.Index <= a.Index && a.Index <= r.Last })
+}
+
+// paysCustomer reports whether a payment that is misdirected now, and that an event has paid, was for its customer all the same.
+// A gateway judged it before it took a pacs.002, and that stands. Nothing in the log says how any other was judged, so it counts if its
+// account is declared, wherever the directory has moved its bank since.
+func (s *Service) paysCustomer(p *iso20022.Payment, paid *history.Event) bool {
+	return s.declares(p.To) || s.isFirstAnswer(&paid.Entry)
+}
+
+// isFirstAnswer reports whether an entry has the key with which a pacs.002 first tries to accept its hold. No caller may give that,
+// or it could pass a misdirected hold off as sound.
+func (s *Service) isFirstAnswer(e *ledger.Entry) bool {
+	return e.Kind == ledger.Accept && e.Key == s.answerEntry(ledger.Accept, e.Resolves, 0, new(iso20022.Details), 0).Key
+}
+
+// hideUnpaidCustomer shows a payment as one to the account that got the money, unless it is or was sound. It returns the event that
+// has ended a misdirected one, which is its own unless it is a hold, and is zero while that is open.
+func (s *Service) hideUnpaidCustomer(ctx context.Context, p *iso20022.Payment) (hidden bool, end history.Event, err error) {
+	if !s.misdirected(p) {
+		return false, end, nil
+	}
+	if end = p.Logged; p.HoldUntil != 0 {
+		end, _, err = s.End(ctx, p.Position, 0)
+	}
+	if hidden = end.Outcome != ledger.Posted || end.Position == 0 || !s.paysCustomer(p, &end); hidden {
+		p.ShowOnlyTheLedgersAccount()
+	}
+	return hidden, end, err
+}
+
+// Nobody knows yet whether a misdirected hold will be delivered: another gateway may find it sound, or it may be accepted in JSON.
+var (
+	errUndecided     = errors.New("a misdirected hold is still open")
+	errLongUndecided = fmt.Errorf("%w, and what is behind it should wait no longer", errUndecided)
+)
+
+// screen reports whether a payment is delivered. A misdirected one is only once it is paid. While it is open, it is refused if the caller may pay.
 func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bool, err error) {
-	if p.ShowOnlyTheLedgersAccount(); p.HoldUntil == 0 {
-		return true, nil
+	seen := s.History.Position()
+	hidden, end, err := s.hideUnpaidCustomer(ctx, p)
+	if err != nil || !hidden || end.Position != 0 {
+		return err == nil && (!hidden || end.Outcome == ledger.Posted), err
 	}
-	end, _, err := s.End(ctx, p.Position, 0)
-	if err != nil || end.Position != 0 {
-		return err == nil && end.Kind == ledger.Accept, err
+	s.refuse(ctx, p, seen)
+	if time.Duration(s.History.Cursor().Time-p.Time) > s.scheme.TimeLimit/4 { // later payments still have time to be answered
+		return false, errLongUndecided
 	}
+	return false, errUndecided
+}
+
+// refuse submits the refusal of a misdirected hold that was open at a position, unless one is on its way. If the caller may not, the hold lapses.
+func (s *Service) refuse(ctx context.Context, p *iso20022.Payment, openAt uint64) {
 	reason := iso20022.Undeclared()
 	for attempt := range uint64(2) { // the first one's key may be another entry's
 		refusal := s.answerEntry(ledger.Refuse, p.Position, p.Processor, &reason, attempt)
-		results, _ := s.payments.CommitBy(ctx, time.Now(), []ledger.Entry{refusal}) // or else the hold lapses
-		if len(results) == 0 || results[0].Position == 0 || results[0].Status == client.Committed && results[0].Outcome.Succeeded() {
-			break
+		known, _ := s.Client.Known(ctx, refusal.Key)
+		result, found := known[refusal.Key]
+		if !found {
+			_, _ = s.payments.CommitBy(ctx, time.Now(), []ledger.Entry{refusal})
+		}
+		if result.Position == 0 || result.Position > openAt {
+			return
 		}
 	}
-	return false, nil
 }

@@ -26,21 +26,23 @@ func (x *exchange) settle(ctx context.Context, logSound func(context.Context, []
 	overtime, _ := x.overtime(ctx)
 	rest := slices.DeleteFunc(slices.Clone(x.placed), func(i int) bool { return x.facts[i].taken.Position != 0 })
 	_ = x.lookUp(ctx, rest, nil) // or the log itself tells
-	if x.refused && len(x.needing(submitRejection)) > 0 && x.caughtUp() == nil {
-		_ = x.lookUp(ctx, rest, nil)
-	}
 	x.tell(overtime)
 	if x.refused = x.refused && !x.isInLog(); x.refused {
 		return nil
 	}
-	unlogged := append(x.needing(submitRejection), x.needing(barTrimmedCopy)...)
-	err := x.log(ctx, unlogged, func(entries []ledger.Entry) ([]client.Result, error) {
+	unlogged := slices.Concat(x.needing(submitRejection), x.needing(barTrimmedCopy), x.needing(spendSpare))
+	commit := func(entries []ledger.Entry) ([]client.Result, error) {
 		return x.payments.CommitBy(overtime, time.Time{}, entries)
-	})
+	}
+	err := x.log(ctx, unlogged, commit)
 	if err != nil && len(sound) == 0 && len(unlogged) == len(x.transactions) {
 		return err
 	}
 	x.tell(overtime)
+	if spare := x.needing(spendSpare); err == nil && len(spare) > 0 { // a rival has taken the other identifier meanwhile
+		_ = x.log(ctx, spare, commit) // or they stay pending
+		x.tell(overtime)
+	}
 	return nil
 }
 
@@ -65,7 +67,8 @@ func (x *exchange) tell(ctx context.Context) {
 // isInLog reports whether the log has any of the transactions, or may.
 func (x *exchange) isInLog() bool {
 	for i, s := range x.statuses {
-		if s.Position != 0 || !s.Final() && x.facts[i].isInLog() {
+		isAnothers := decide(&x.transactions[i], &x.facts[i]).action == spendSpare
+		if s.Position != 0 || !s.Final() && x.facts[i].isInLog() && !isAnothers {
 			return true
 		}
 	}
@@ -84,6 +87,9 @@ func (x *exchange) logAll(ctx context.Context, sound []int) error {
 func (m *names) appendChain(entries []ledger.Entry, p ledger.ProcessorID, t *iso20022.Transaction, v verdict, era ledger.Era) []ledger.Entry {
 	if v.action == barTrimmedCopy {
 		return append(entries, ledger.Entry{Kind: ledger.Claim, Key: m.trimmed[0], Condition: &ledger.Condition{Free: m.trimmed[1:], Era: era}})
+	}
+	if v.action == spendSpare {
+		return m.only(v.spare).appendChain(entries, p, t, verdict{action: submitRejection, code: v.code}, era)
 	}
 	for _, key := range append([]ledger.Key{m.mark}, m.claims...) {
 		if key != (ledger.Key{}) {
@@ -144,7 +150,7 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	stopped := map[int]action{} // those that no logged key may explain
 	for k, i := range indexes {
 		switch r, f := results[ends[k]], &x.facts[i]; {
-		case r.Status == client.Committed && verdicts[k].action != barTrimmedCopy:
+		case r.Status == client.Committed && (verdicts[k].action == submitItself || verdicts[k].action == submitRejection):
 			f.taken, f.holder = r, &holder{likeness: same, Logged: ledger.Logged{Entry: entries[ends[k]], Position: r.Position, Outcome: r.Outcome, Time: r.Time}}
 		case r.Status == client.Conflict && r.Position == 0:
 			barred, stopped[i] = append(barred, i), verdicts[k].action

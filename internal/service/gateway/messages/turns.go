@@ -18,6 +18,10 @@ import (
 const (
 	// maxQueues keeps a cursor within the headers that a stock proxy passes on. Further payers wait for a place.
 	maxQueues = 128
+	// maxPassed bounds the undecided holds that a cursor remembers. A payer waits at any further one.
+	maxPassed = 32
+	// Each of those is written as the queue of a payer from firstNobody on, which no network has. So a gateway of 5151f1b8 takes the cursor too.
+	firstNobody = 9000
 	// searchBudget is about how many events one search reads before others get their turn.
 	searchBudget = 1 << 17
 	// maxShares bounds the fetchers of one payee, each of which reads all of its events.
@@ -26,11 +30,33 @@ const (
 	stripe = 256
 )
 
-// cursor says what has been delivered: every message up to through, but for those that its queues still have.
+// cursor says what has been delivered: every message up to through, but for those that its queues still have, and those it has passed.
 type cursor struct {
 	through uint64
-	queues  []queue // in the order of their turns
+	queues  []queue  // in the order of their turns
+	passed  []uint64 // the positions of holds that were undecided: see errUndecided
 	share   share
+}
+
+// pass reports whether the cursor has room to remember an undecided hold.
+func (c *cursor) pass(position uint64) bool {
+	if len(c.passed) >= maxPassed {
+		return false
+	}
+	c.passed = append(c.passed, position)
+	return true
+}
+
+// lowest returns a position up to which the cursor has nothing more to give.
+func (c *cursor) lowest() uint64 {
+	lowest := c.through
+	for _, q := range c.queues {
+		lowest = min(lowest, q.after)
+	}
+	for _, position := range c.passed {
+		lowest = min(lowest, position-1)
+	}
+	return lowest
 }
 
 // share is the messages of one fetcher among several. The zero value has all. Payees keep it in their cursors, so it must never change.
@@ -62,6 +88,9 @@ func (c *cursor) String() string {
 	for _, q := range c.queues {
 		text = fmt.Appendf(text, "-%d.%d", q.payer, q.after)
 	}
+	for i, position := range c.passed {
+		text = fmt.Appendf(text, "-%d.%d", firstNobody+i, position-1)
+	}
 	if c.share.of != 0 {
 		text = fmt.Appendf(text, "_%dof%d", c.share.index+1, c.share.of)
 	}
@@ -79,7 +108,7 @@ func parseCursor(text string) (c cursor, valid bool) {
 	}
 	parts := strings.Split(place, "-")
 	through, err := strconv.ParseUint(parts[0], 10, 63)
-	if c.through = through; err != nil || len(parts) > 1+maxQueues {
+	if c.through = through; err != nil || len(parts) > 1+maxQueues+maxPassed {
 		return c, false
 	}
 	for _, part := range parts[1:] {
@@ -89,7 +118,11 @@ func parseCursor(text string) (c cursor, valid bool) {
 		}
 		c.queues = append(c.queues, q)
 	}
-	return c, c.String() == text
+	valid = c.String() == text
+	c.queues = slices.DeleteFunc(c.queues, func(q queue) bool {
+		return q.payer >= firstNobody && q.payer < firstNobody+maxPassed && c.pass(q.after+1)
+	})
+	return c, valid && len(c.queues) <= maxQueues
 }
 
 func (c *cursor) has(payer ledger.ProcessorID) bool {

@@ -24,6 +24,12 @@ type facts struct {
 	holder *holder
 	// tookEffect says that one of its own keys belongs to an entry that has succeeded.
 	tookEffect bool
+	// allTaken has the record of each of those keys that is logged, if they are derived.
+	allTaken []client.Result
+	// used has the halves of its names that are taken.
+	used halves
+	// lookedUp says that its keys have been looked up.
+	lookedUp bool
 	// trimmedIsFree says that nothing has taken the key of a copy without space around its identifiers.
 	trimmedIsFree bool
 	// lookAlike is the position of its mark under a lost memo key, which stands before an entry that may be a copy.
@@ -38,6 +44,8 @@ type facts struct {
 
 	// waits, if not nil, is why a transaction without a fault cannot be submitted yet.
 	waits *iso20022.Status
+	// returned is the position of a return's payment.
+	returned uint64
 	// onlyAsked says that nothing is to be submitted for it.
 	onlyAsked bool
 }
@@ -70,12 +78,14 @@ const (
 	submitItself
 	submitRejection
 	barTrimmedCopy
+	spendSpare
 )
 
 // verdict has a final status only if there is nothing to do.
 type verdict struct {
 	action action
 	code   string // of the rejection to submit
+	spare  halves // the one to submit it under, for spendSpare
 	status iso20022.Status
 }
 
@@ -113,19 +123,34 @@ func decideTaken(t *iso20022.Transaction, f *facts) verdict {
 		return verdict{}
 	}
 	rejection := rejectionIn(&h.Entry)
+	isAnother := h.likeness == another || h.likeness == unreadable && h.byClaim // a copy's memo would have had a tag
+	if rejection == nil && isAnother && h.Position != 0 && !h.Outcome.Succeeded() {
+		rejection = &iso20022.Fault{Code: iso20022.CodeOf(h.Outcome), Reason: rejectedForGood}
+	}
 	switch {
-	case rejection != nil && !f.tookEffect:
+	case rejection != nil && rejection.Code != iso20022.Duplicate && !f.tookEffect:
 		rejection.Code = cmp.Or(f.rejectedBefore, rejection.Code) // which its sender may have been told already
-		return verdict{status: spent(t, rejection)}
+		return rejected(f, spent(t, rejection))
 	// e0575b3 paid a transaction with space around an account. That is a fault now, so its sender will trim all of it.
 	case rejection == nil && t.PaddedAccount && f.trimmedIsFree:
 		return verdict{action: barTrimmedCopy}
-	case rejection != nil || h.likeness == another || h.likeness == unreadable && h.byClaim: // a copy's memo would have had a tag
-		return verdict{status: duplicate(t, f)}
+	case rejection != nil || isAnother:
+		return rejected(f, duplicate(t, f))
 	case h.likeness == unreadable:
 		return verdict{status: unsure(h)}
 	}
 	return verdict{status: iso20022.StatusOf(h.Position, h.Outcome, h.Time, iso20022.Details{})}
+}
+
+// rejected tells of a rejection only once it holds for both of a transaction's identifiers.
+func rejected(f *facts, status iso20022.Status) verdict {
+	switch {
+	case f.used != itsKey && f.used != itsClaims:
+		return verdict{status: status}
+	case f.onlyAsked:
+		return verdict{}
+	}
+	return verdict{action: spendSpare, code: status.Reason(), spare: (itsKey | itsClaims) &^ f.used}
 }
 
 // spent is the status of every transaction under a rejected identifier. Only here is a new identifier advised, since only here

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Service is safe for concurrent use.
@@ -12,6 +13,8 @@ type Service struct {
 	*view.View
 	maxPending int
 	metrics    *metrics
+	// IsReserved, if it is set before the first call, reports whether only the gateway itself may give an entry its key.
+	IsReserved func(*ledger.Entry) bool
 }
 
 // New returns a service that refuses a request of more than maxPending entries.

@@ -1,0 +1,164 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// follower fetches as a bank does, by a cursor or by positions.
+type follower struct {
+	*api.Caller
+	query, from string
+	given       []uint64
+}
+
+// drain fetches until nothing comes within a wait.
+func (f *follower) drain(t *testing.T, wait string) {
+	for {
+		answer, text := send(t, f.Caller, "GET", fmt.Sprint(messages, "?wait=", wait, "&", f.query, "=", f.from), nil)
+		if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusNoContent {
+			t.Fatalf("%s=%s: %s", f.query, f.from, text)
+		}
+		if f.from = answer.Header.Get("Tidewater-Cursor"); f.query == "after" {
+			f.from = answer.Header.Get("Tidewater-Position")
+		}
+		for position := range strings.FieldsSeq(document(text).all("ClrSysRef")) {
+			f.given = append(f.given, document(tag("ClrSysRef", position)).position())
+		}
+		if answer.StatusCode == http.StatusNoContent {
+			return
+		}
+	}
+}
+
+// twoDirectories starts both banks, and a standby of the payee whose directory has it at another account. It has a token that only reads.
+func twoDirectories(t *testing.T, n simulated) (b *banks, stale, reader *api.Caller) {
+	token, err := tokens.Add(n.Dir.GatewayGrants(1), "books", tokens.Read)
+	must(t, err)
+	present := gateway.Config{DirectoryFile: fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n")}
+	b = &banks{payer: n.ready(t, 0, present).Caller, payee: n.ready(t, 1, present).Caller}
+	standby := n.ready(t, 1, gateway.Config{Standby: true, DirectoryFile: fileWith(t, "bic,account\nQUAYIE2D,1:91\n")})
+	return b, standby.Caller, withToken(standby, token)
+}
+
+func TestACursorGivesEveryPaymentThatIsMade(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+				b, _, reader := twoDirectories(t, n)
+				followers := []*follower{{Caller: reader, query: "cursor", from: "0"}, {Caller: reader, query: "limit=7&cursor", from: "0"}}
+				random, plain := rand.New(rand.NewPCG(seed, 0)), map[uint64]time.Time{}
+				var open, paid []uint64
+				for step := range 60 {
+					switch random.IntN(7) {
+					case 0, 1:
+						open = append(open, b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString())))))
+					case 2:
+						position := pay(t, b.payer, transfer(uint64(step+1), "0:1", "1:1", 1))[0].Position
+						paid, plain[position] = append(paid, position), time.Now()
+					case 3:
+						time.Sleep(time.Duration(random.IntN(6000)) * time.Millisecond)
+					case 4, 5:
+						if len(open) == 0 {
+							continue
+						}
+						i := random.IntN(len(open))
+						answer := message("pacs.002.001.10", "FIToFIPmtStsRpt", tag("TxInfAndSts", tag("TxSts", "ACSP")+tag("ClrSysRef", open[i])))
+						if random.IntN(2) == 0 {
+							resolve(t, b.payee, answerTo(open[i], open[i], api.Accept))
+						}
+						if b.send(t, b.payee, answer).statuses() == "ACSC" {
+							paid = append(paid, open[i])
+						}
+						open = slices.Delete(open, i, i+1)
+					}
+					for _, f := range followers {
+						began := time.Now()
+						f.drain(t, "100ms")
+						for position, at := range plain {
+							if began.Sub(at) > 8*time.Second && !slices.Contains(f.given, position) {
+								t.Fatalf("position %d still waits behind %s", position, f.from)
+							}
+						}
+					}
+				}
+				time.Sleep(25 * time.Second)
+				slices.Sort(paid)
+				for _, f := range followers {
+					f.drain(t, "1s")
+					want(t, "what "+f.query+" has given", fmt.Sprint(slices.Sorted(slices.Values(f.given))), fmt.Sprint(paid))
+					want(t, "whether "+f.from+" is a position again", strings.Contains(f.from, "-"), false)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUndecidedHoldKeepsItsPlaceForAWhile(t *testing.T) {
+	simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+		b, stale, reader := twoDirectories(t, n)
+		hold := func() uint64 { return b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString())))) }
+		followers := []*follower{{Caller: reader, query: "cursor", from: "0"}, {Caller: reader, query: "after", from: "0"}}
+		drain := func(wait string, given ...uint64) {
+			t.Helper()
+			for _, f := range followers {
+				f.drain(t, wait)
+				want(t, "what "+f.query+" has given", fmt.Sprint(f.given), fmt.Sprint(given))
+			}
+		}
+		first, behind := hold(), pay(t, b.payer, transfer(1, "0:1", "1:1", 1))[0].Position
+		drain("1s")
+		resolve(t, b.payee, answerTo(1, first, api.Accept))
+		drain("1s", first, behind)
+		late := hold()
+		drain("7s", first, behind)
+		resolve(t, b.payee, answerTo(2, late, api.Accept))
+		drain("1s", first, behind, late)
+
+		burst := make([]string, 90) // more than a cursor remembers
+		for i := range burst {
+			burst[i] = routedCredit(tag("UETR", uuid.NewString()))
+		}
+		b.exchange(t, b.payer, messages+"?wait=1s", []byte(pacs008(burst...)))
+		began, sound := time.Now(), pay(t, b.payer, transfer(2, "0:1", "1:1", 1))[0].Position
+		d, err := stale.ReceiveInTurn(t.Context(), followers[0].from, time.Minute)
+		must(t, err)
+		want(t, "the message behind many that are refused", fmt.Sprint(d.Position, time.Since(began) < 7*time.Second), fmt.Sprint(sound, true))
+	})
+}
+
+func TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--accounts=400", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n"))
+	uetr := uuid.NewString()
+	position := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uetr))))
+	sum := canon.Sum("answer", (&ledger.Entry{Kind: ledger.Accept, Resolves: position}).Append(nil), make([]byte, 8))
+	sum[6] &= 0x0f
+	posing := fmt.Sprintf(`{"resolutions": [{"key": "%v", "hold": %d, "action": "accept"}]}`, ledger.Key(sum[:]), position)
+	refused(t, b.payee, "POST", "/v1/resolutions", strings.NewReader(posing), api.InvalidKey, "resolutions[0].key")
+	want(t, "the acceptance", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
+	recalled := b.send(t, b.payer, sample(t, "camt.056", routedUETR, uetr, "</TxInf>", tag("OrgnlTxRef", ibanIn("CdtrAcct", payeesIBAN))+"</TxInf>")).position()
+	g := b.Gateways[1]
+	g.Command = slices.DeleteFunc(slices.Clone(g.Command), func(word string) bool { return strings.HasPrefix(word, "--settlement-account") })
+	moved := callerOf(b.another(t, &g, "--standby", "--directory", fileWith(t, "bic,account\nQUAYIE2D,1:91\n")))
+	awaitPath(t, moved, "/readyz")
+	statement, _ := b.exchange(t, moved, fmt.Sprint("/v1/iso20022/statements/1:90?min_position=", recalled), nil)
+	for _, told := range []document{b.receive(t, moved, position-1, uetr), b.receive(t, moved, recalled-1, "CXL-1"), statement} {
+		want(t, string(told), strings.Contains(told.all("IBAN"), payeesIBAN), true)
+	}
+}
