@@ -16,7 +16,11 @@ import (
 type File struct {
 	Path  string
 	mount mount // on which it was last read
+	last  os.FileInfo
 }
+
+// Last describes the file whose text Read has last returned, for os.SameFile.
+func (f *File) Last() os.FileInfo { return f.last }
 
 // Read returns the text, or none and an error.
 func (f *File) Read() (string, error) {
@@ -43,7 +47,7 @@ func (f *File) checkInPlace(file *os.File) error {
 		return fmt.Errorf("%s has been replaced outside its mount, where the gateway cannot see the new file; "+
 			"mount it again, as by restarting the container, and best mount its folder", f.Path)
 	}
-	f.mount = now
+	f.mount, f.last = now, info
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/messages"
 )
 
-// directoryEvery is how often the directory's file is read. A change counts once two readings agree, so that half a copy routes nothing.
+// directoryEvery is how often the directory's file is read. A change counts once two readings agree.
 const directoryEvery = time.Second
 
 // directory is the last sound text of Config.DirectoryFile.
@@ -31,7 +33,7 @@ func openDirectory(path string) (*directory, error) {
 	}
 	text, err := d.file.Read()
 	if err == nil {
-		_, err = d.take(text)
+		_, err = d.take(text, false)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the directory %s: %w", path, err)
@@ -39,35 +41,55 @@ func openDirectory(path string) (*directory, error) {
 	return d, nil
 }
 
-func (d *directory) take(text string) (changed bool, _ error) {
+func (d *directory) take(text string, inPlace bool) (changed bool, _ error) {
 	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
 	if hash == d.routes.Load().SHA256 {
 		return false, nil
 	}
 	banks, err := iso20022.ParseDirectory([]byte(text))
+	if err == nil && inPlace {
+		err = checkWhole(text, banks, d.routes.Load().Banks)
+	}
 	if err == nil {
 		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash})
 	}
 	return err == nil, err
 }
 
+// checkWhole is for a text that was written in place, by a copy that may have stalled at any byte. A bank that is missing from half
+// a file would get a rejection that is final, and half an account's number is another account.
+func checkWhole(text string, banks, before iso20022.Directory) error {
+	const advice = "so it may be only half written; if it is whole, write it beside this file and rename it"
+	for bic := range before {
+		if _, listed := banks[bic]; !listed {
+			return fmt.Errorf("it was written in place and lacks %s, %s", bic, advice)
+		}
+	}
+	if !strings.HasSuffix(text, "\n") && !strings.HasSuffix(text, "\r") {
+		return fmt.Errorf("it was written in place and its last line has no end, %s", advice)
+	}
+	return nil
+}
+
 // watchDirectory takes up changes until ctx ends. While the file is unusable, payments go by its last sound text.
 func (g *gateway) watchDirectory(ctx context.Context) {
-	d, remind, before := g.directory, rate.Sometimes{Interval: remindEvery}, ""
+	d, remind, before, inPlace := g.directory, rate.Sometimes{Interval: remindEvery}, "", false
 	for tick := time.Tick(directoryEvery); d.file.Path != ""; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
+		last := d.file.Last()
 		text, err := d.file.Read()
-		if text != before {
+		sameFile := os.SameFile(last, d.file.Last())
+		if inPlace = sameFile && (inPlace || text != before); text != before {
 			before = text
 			continue
 		}
 		changed := false
 		if err == nil {
-			changed, err = d.take(text)
+			changed, err = d.take(text, inPlace)
 		}
 		if d.unusable.Store(err != nil); err != nil {
 			remind.Do(func() {

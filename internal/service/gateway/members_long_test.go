@@ -120,6 +120,26 @@ func TestASuspensionOutlastsTheSwitchToProtocol6(t *testing.T) {
 	})
 }
 
+func TestADirectoryThatIsHalfWrittenIsNotTakenUp(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		const whole, shorter = "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n", "bic,account\nHARBNL2A,0:90"
+		file := fileWith(t, whole)
+		c := n.ready(t, 0, gateway.Config{DirectoryFile: file}).Caller
+		routes := func() string {
+			time.Sleep(3500 * time.Millisecond)
+			return fmt.Sprint(read[api.Directory](t, c, "/v1/iso20022/directory").Banks)
+		}
+		for cut := range len(whole) + 1 {
+			must(t, os.WriteFile(file, []byte(whole[:cut]), 0o600))
+			want(t, fmt.Sprint("the banks, after ", cut, " bytes"), routes(), "[{HARBNL2A 0:90 false} {QUAYIE2D 1:90 false}]")
+		}
+		must(t, os.WriteFile(file, []byte(shorter), 0o600))
+		routes()
+		must(t, os.Rename(fileWith(t, shorter), file))
+		want(t, "the banks of a file that is renamed", routes(), "[{HARBNL2A 0:90 false}]")
+	})
+}
+
 func TestANewBankIsReachableWithoutARestart(t *testing.T) {
 	simulate(t, dinars, func(t *testing.T, n simulated) {
 		const first, second = "bic,account\nHARBNL2A,0:90\n", "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n"
