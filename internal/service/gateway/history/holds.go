@@ -7,6 +7,14 @@ func (s *Store) HeldStatement(account uint32, after uint64, limit int, anchor An
 	return s.AnchoredStatement(heldLists+account, after, limit, anchor)
 }
 
+// OwnAnchors returns what an account can spend and what its holds have set aside, at the end of a history that has started at genesis.
+func (s *Store) OwnAnchors(account uint32) (available, setAside Anchor, known bool) {
+	s.applying.RLock()
+	defer s.applying.RUnlock()
+	v := s.view()
+	return Anchor{v.Position, s.balances.get(account)}, Anchor{v.Position, s.balances.get(heldLists + account)}, v.proved && v.origin == 0
+}
+
 // firstHold is an answer of FirstHold. A payment's key is asked for several times, and only the first need search the older runs.
 type firstHold struct {
 	key      ledger.Key

@@ -177,6 +177,9 @@ func netted(lines []history.Line) (net []history.Line) {
 // anchors returns what the account can spend and what its holds have set aside, at a position that the history has, and that
 // is not before the period's. It need not be recent, so a stall does not hold it up.
 func (s *Service) anchors(ctx context.Context, p view.Period) (available, setAside history.Anchor, err error) {
+	if available, setAside, known := s.History.OwnAnchors(p.Account.Index); known {
+		return available, setAside, nil // so it need not reach the client, as it cannot once that is shut out
+	}
 	now, err := s.Client.LastBalances(ctx, max(p.LogPosition, min(p.After, p.Last)), p.Account)
 	if err != nil {
 		return available, setAside, err

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -103,5 +104,45 @@ func TestAStatementCallsNoAccountUnopenedWhileItsGatewayLearnsAgain(t *testing.T
 	var problem *api.Problem
 	if err := <-answered; !errors.As(err, &problem) || problem.Code != api.Learning {
 		t.Errorf("the statement got %v", err)
+	}
+}
+
+// A gateway that is shut out or cut off between a seal and its block has a history that never reaches its client.
+func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees=1", "--committee-size=4", "--processors=2", "--accounts=10")
+	key, err := config.LoadKey(n.Dir.ProcessorKey(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := new(View)
+	if g.History, err = history.Open(t.TempDir(), history.Options{Genesis: n.Genesis, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+		t.Fatal(err)
+	}
+	defer g.History.Close()
+	var cut atomic.Bool
+	g.Client, err = client.Open(client.Options{Genesis: n.Genesis, Key: key.Private(), Feed: func(news *client.News) error {
+		if cut.Load() {
+			return nil
+		}
+		return g.History.Append(news)
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Client.Close()
+	e2e.Eventually(t, "the present", func() bool {
+		_, known := g.Client.LogTime()
+		return known && !g.IsLearning() && g.History.Cursor().Time > 0
+	})
+	cut.Store(true)
+	if _, err := g.Client.Commit(t.Context(), testnet.Transfer(1, "0:1", "0:2", 1)); err != nil {
+		t.Fatal(err)
+	}
+	e2e.Eventually(t, "the client to be ahead", func() bool { return g.Client.Progress().Position > g.History.Position() })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := g.Place(ctx, Period{Before: g.History.Cursor().Time}, call.Floor{}); err != nil {
+		t.Errorf("the period got %v", err)
 	}
 }

@@ -87,7 +87,12 @@ func (v *View) Place(ctx context.Context, p Period, floor call.Floor) (Period, e
 		return Period{}, err
 	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
-	if err := v.History.Await(ctx, max(v.Client.Progress().Position, v.Least(floor))); err != nil {
+	// None of that is in a period that the history has whole, and a gateway that is shut out or cut off would wait for ever.
+	least := max(v.Client.Progress().Position, v.Least(floor))
+	if p.Before != 0 && v.History.Cursor().Time >= p.Before-1 {
+		least = uint64(floor.MinPosition)
+	}
+	if err := v.History.Await(ctx, least); err != nil {
 		return Period{}, err
 	}
 	at, progress := v.History.Cursor(), v.Client.Progress()
