@@ -129,6 +129,10 @@ func TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace(t *t
 			want(t, "the copy with the same "+c.name, b.begin(t, b.payer, padded(i, " ")), first[i])
 		}
 	}
+	for _, dinars := range []string{"1", "2"} {
+		isHeldBack(b.payer, pacs008(credit(3, tag("TxId", "T")+tag("UETR", uuid.NewString()), dinars, "")), 4)
+		isHeldBack(b.payer, pacs008(credit(3, tag("TxId", "T"), dinars, "")), 4)
+	}
 	want(t, "the balances", b.balances(t, 3), balances)
 	want(t, "the same row in another file", b.send(t, b.payer, file("M5", "E")).statuses(), "ACSC")
 	want(t, "that under another PmtInfId", b.send(t, b.payer, smallFile("M5", "Q", "E")).statuses(), "ACSC")

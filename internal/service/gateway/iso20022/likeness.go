@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -45,6 +46,23 @@ func LoggedLikeness(e *ledger.Entry, d *Details) Likeness {
 	}
 	id := IDs{Instruction: d.text("PmtId/InstrId"), EndToEnd: d.text("PmtId/EndToEndId"), Transaction: d.text("PmtId/TxId") + d.text("RtrId")}
 	return likenessOf(e, d.text("MsgId"), creditorOf(node{element: d.root}), id)
+}
+
+// txIDLikeness is the same for all payments with one TxId, whatever else they say.
+func txIDLikeness(id string) Likeness { return likeness(new(ledger.Entry), id) }
+
+// PaddedTxID returns that of a logged payment's TxId, if that has space around it. Its key then shows nothing to a payment without.
+func PaddedTxID(d *Details) (_ Likeness, padded bool) {
+	id := d.text("PmtId/TxId")
+	return txIDLikeness(id), Bare(id) != "" && Bare(id) != id
+}
+
+// TxIDLikenesses returns those by which a logged payment shows that it has used the TxId of this one.
+func (t *Transaction) TxIDLikenesses() []Likeness {
+	if !strings.HasSuffix(t.NamedBy, "TxId") || !t.HasTxID() {
+		return nil
+	}
+	return []Likeness{txIDLikeness(t.Transaction), likeness(&t.Entry, t.Transaction)}
 }
 
 // Likenesses returns each LoggedLikeness that a copy of the transaction can have.

@@ -50,7 +50,10 @@ func (x *exchange) withoutOldCopies(ctx context.Context, protocol ledger.Protoco
 	if x.Genesis.Protocol >= ledger.Protocol5 || protocol < ledger.Protocol5 {
 		return indexes, nil
 	}
-	doubted := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !x.transactions[i].Derived || x.transactions[i].Entry.Amount == 0 })
+	doubted := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool {
+		t := &x.transactions[i]
+		return !t.Derived && t.Claim == ledger.Key{} || t.Entry.Amount == 0
+	})
 	if err := x.lookUp(ctx, doubted, nil); err != nil {
 		return nil, err
 	}
@@ -69,14 +72,20 @@ func (x *exchange) withoutOldCopies(ctx context.Context, protocol ledger.Protoco
 
 // judge returns the status of a transaction that may be a copy, or nil. The index must be whole.
 func (o *oldPayments) judge(t *iso20022.Transaction) *iso20022.Status {
-	for _, likeness := range t.Likenesses() {
+	likenesses, advice := t.TxIDLikenesses(), "a new TxId and a UETR."
+	if likenesses == nil {
+		advice = "a UETR, or a new EndToEndId and any TxId or RtrId."
+	}
+	if t.Derived {
+		likenesses = append(likenesses, t.Likenesses()...)
+	}
+	for _, likeness := range likenesses {
 		if at, found := slices.BinarySearchFunc(o.all, oldPayment{likeness: likeness}, byLikeness); found {
 			return new(iso20022.Undecided(fmt.Sprintf("This is not submitted, since an older release may have logged it at position %d.", o.all[at].position),
-				"Send it with the space that its identifiers had then, to get that status.",
-				"If it is another payment, give only this one a UETR, or a new EndToEndId and any TxId or RtrId."))
+				"Send it with the space that its identifiers had then, to get that status.", "If it is another payment, give only this one "+advice))
 		}
 	}
-	if returnsNew := t.Entry.Returns > o.low && t.Entry.Returns != unknownEnd; o.gone && !returnsNew {
+	if returnsNew := t.Entry.Returns > o.low && t.Entry.Returns != unknownEnd; o.gone && t.Derived && !returnsNew {
 		return new(iso20022.Undecided("This is not submitted, since an older release may have logged it in blocks that validators have pruned.",
 			"Send it to a gateway that has no horizon. If you know that it is a new payment, give it a UETR."))
 	}
@@ -163,6 +172,9 @@ func (s *Service) indexOldEntry(e *ledger.Logged) {
 	}
 	if details, read := s.decrypt(&e.Entry, e.Position, s.Processor, e.To.Processor); read {
 		o.all = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, &details), e.Position})
+		if id, padded := iso20022.PaddedTxID(&details); padded {
+			o.all = append(o.all, oldPayment{id, e.Position})
+		}
 	} else if s.mayHoldDetails(*e) {
 		o.all, o.coarse = append(o.all, oldPayment{iso20022.LoggedLikeness(&e.Entry, nil), e.Position}), true
 	}
