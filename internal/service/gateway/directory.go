@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +47,7 @@ func (d *directory) take(text string, inPlace bool) (changed bool, _ error) {
 	}
 	banks, err := iso20022.ParseDirectory([]byte(text))
 	if err == nil && inPlace {
-		err = checkWhole(text, banks, d.routes.Load().Banks)
+		err = checkWhole(banks, d.routes.Load().Banks)
 	}
 	if err == nil {
 		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash})
@@ -56,17 +55,14 @@ func (d *directory) take(text string, inPlace bool) (changed bool, _ error) {
 	return err == nil, err
 }
 
-// checkWhole is for a text that was written in place, by a copy that may have stalled at any byte. A bank that is missing from half
-// a file would get a rejection that is final, and half an account's number is another account.
-func checkWhole(text string, banks, before iso20022.Directory) error {
-	const advice = "so it may be only half written; if it is whole, write it beside this file and rename it"
+// checkWhole is for a text that was written in place, by a copy that may have stalled at the end of any row. A bank that is missing from half
+// a file would get a rejection that is final.
+func checkWhole(banks, before iso20022.Directory) error {
 	for bic := range before {
 		if _, listed := banks[bic]; !listed {
-			return fmt.Errorf("it was written in place and lacks %s, %s", bic, advice)
+			return fmt.Errorf("it was written in place and lacks %s, so it may be only half written; "+
+				"if it is whole, write it beside this file and rename it", bic)
 		}
-	}
-	if !strings.HasSuffix(text, "\n") && !strings.HasSuffix(text, "\r") {
-		return fmt.Errorf("it was written in place and its last line has no end, %s", advice)
 	}
 	return nil
 }

@@ -122,7 +122,7 @@ func TestASuspensionOutlastsTheSwitchToProtocol6(t *testing.T) {
 
 func TestADirectoryThatIsHalfWrittenIsNotTakenUp(t *testing.T) {
 	simulate(t, dinars, func(t *testing.T, n simulated) {
-		const whole, shorter = "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n", "bic,account\nHARBNL2A,0:90"
+		const whole, shorter = "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n", "bic,account\nHARBNL2A,0:90\n"
 		file := fileWith(t, whole)
 		c := n.ready(t, 0, gateway.Config{DirectoryFile: file}).Caller
 		routes := func() string {

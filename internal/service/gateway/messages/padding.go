@@ -85,7 +85,7 @@ func (o *oldPayments) judge(t *iso20022.Transaction) *iso20022.Status {
 				"Send it with the space that its identifiers had then, to get that status.", "If it is another payment, give only this one "+advice))
 		}
 	}
-	if returnsNew := t.Entry.Returns > o.low && t.Entry.Returns != unknownEnd; o.gone && t.Derived && !returnsNew {
+	if returnsNew := t.Entry.Returns > o.low && t.Entry.Returns != unknownEnd; o.gone && t.Claim == (ledger.Key{}) && !returnsNew {
 		return new(iso20022.Undecided("This is not submitted, since an older release may have logged it in blocks that validators have pruned.",
 			"Send it to a gateway that has no horizon. If you know that it is a new payment, give it a UETR."))
 	}
