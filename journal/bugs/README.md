@@ -406,3 +406,16 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [804: a flag outweighed a gateway's seal of the last block](bug-804-a-flag-outweighed-the-last-seal.md)
 - [810: a jump of the clocks was sealed although processors objected](bug-810-a-jump-of-the-clocks-was-sealed.md)
 - [868: a waiting validator did not say why](bug-868-a-waiting-validator-did-not-say-why.md)
+- [808: a paid row got RJCT for space around its IBAN](bug-808-a-logged-transaction-was-judged-afresh.md)
+- [821: a cursor passed over a payment that was then paid](bug-821-a-cursor-passed-a-payment-that-was-then-paid.md)
+- [822: a new directory took the customers out of paid payments](bug-822-a-new-directory-stripped-paid-payments.md)
+- [823: only_logged=true paid a return](bug-823-only-logged-paid-a-return.md)
+- [824: a return that was not paid got another's ACSC](bug-824-an-unpaid-return-got-anothers-status.md)
+- [825: a UETR that got RJCT was paid later](bug-825-a-rejected-uetr-was-paid-later.md)
+- [826: a paid return got AM05](bug-826-a-paid-return-got-am05.md)
+- [829: a gateway that was cut off called a paid message invalid](bug-829-a-gateway-that-was-behind-called-a-paid-message-invalid.md)
+- [833: a correction of an AM04 got AM05, and a payee's AC04 became MS03](bug-833-a-rejections-code-changed.md)
+- [838: a directory that was half written was taken up](bug-838-half-a-directory-was-taken-up.md)
+- [859: after a key was replaced, a paid return stayed pending](bug-859-a-paid-return-stayed-pending-after-a-lost-key.md)
+- [862: after a rotation, a standby refused reports that it had](bug-862-a-standby-refused-reports-that-it-had.md)
+- [897: a TxId that e0575b3 paid with space around it could be used once more](bug-897-an-old-padded-txid-could-be-used-again.md)

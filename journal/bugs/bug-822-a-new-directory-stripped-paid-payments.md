@@ -12,5 +12,6 @@ Any other paid payment keeps its customer while its account is declared, whereve
 **What is left.** The log does not say how a hold was judged that was accepted in JSON. It loses its customer once its account is declared neither by the directory nor by `--settlement-account`.
 
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared`.
+`TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer` now logs its early acceptances through a Go client, since the JSON API refuses them. The log has the same entries.
 
 **Cost.** Only a payment that the present directory finds misdirected costs more: one search for its end. An acceptance in JSON costs one hash more.
