@@ -74,11 +74,12 @@ type knownStall struct{}
 func Run(seed uint64, scenario Scenario, options Options) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
 	shape := scenario.shape(random)
-	if _, listed := Named(scenario.Name); listed && shape.Protocol == 0 {
+	_, named := Named(scenario.Name)
+	if named && shape.Protocol == 0 {
 		shape.Protocol = protocolOf(seed)
 	}
 	w := newWorld(seed, shape, random, options)
-	w.result.Scenario = scenario.Name
+	w.result.Scenario, w.drawsOptions = scenario.Name, named
 	if entry, listed := expected.ListedSeed(scenario.Name, seed); listed {
 		w.result.Listed = &entry
 	}

@@ -88,6 +88,8 @@ type world struct {
 	fsync   time.Duration // the longest that one takes
 	probing time.Duration // when validators next notice changed links
 
+	drawsOptions bool // for its clients, from the seed
+
 	// spareKeys are the long-term keys that amendments may give the clients' processors, in turn.
 	spareKeys map[ledger.ProcessorID][]*keys.Private
 

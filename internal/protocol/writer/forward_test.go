@@ -70,6 +70,35 @@ func TestAWriterTakesOverIfForwardingFails(t *testing.T) {
 	}
 }
 
+// Each seed draws the committees, the moment in an epoch, and the leaders to which a link breaks, with or without a word.
+func TestAForwarderPaysWhicheverLeadersItCannotReach(t *testing.T) {
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		w := newWorld(t, testnet.Shape{Seed: seed, Committees: 1 + random.IntN(2), Size: 7, EpochRounds: 32})
+		holder, other := w.start(forwarding), w.start(forwarding)
+		holder.reach(Writing)
+		other.reach(Standby)
+		w.run(2*round + time.Duration(random.Int64N(int64(32*round))))
+		for _, id := range other.routes.Leaders() {
+			if random.IntN(2) == 0 && !other.follows(id) {
+				if other.unreached = append(other.unreached, id); random.IntN(3) > 0 {
+					other.Link(w.now, id, false)
+				}
+			}
+		}
+		dead, within, generation := random.IntN(2) == 0, time.Second+2*round, uint64(1)
+		if dead {
+			w.stop(holder)
+			if within, generation = time.Second+4*round, 2; len(other.unreached) > 0 {
+				within = 10 * time.Second // its swap and its bundle must each go round the leader
+			}
+		}
+		if took := w.await(other.submit(pay(1, 1))); took > within || w.generation() != generation {
+			t.Errorf("seed %d: without %v it took %v, and the generation is %d; the holder is dead: %v", seed, other.unreached, took, w.generation(), dead)
+		}
+	}
+}
+
 func TestAHolderIsKeptWhileOnlyTheFleetIsSlow(t *testing.T) {
 	for slow, generation := range map[time.Duration]uint64{8 * time.Second: 1, 15 * time.Second: 2} {
 		w, _, other := startPair(t, ledger.LatestProtocol)

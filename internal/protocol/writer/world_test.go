@@ -83,7 +83,8 @@ type user struct {
 	verifies  int
 	answering time.Duration // real time, in the Steps that gave answers
 
-	beforeStep func() // or nil
+	beforeStep func()               // or nil
+	unreached  []ledger.ValidatorID // nothing passes between it and those
 
 	results  map[uint64][]Result
 	replies  map[uint64]Reply
@@ -247,7 +248,9 @@ func (u *user) step() {
 	}
 	for _, e := range effects.Send {
 		id := ledger.ValidatorID(e.To.ID)
-		u.world.of(id).serve(u, id, u.world.copyOf(e.Message))
+		if !slices.Contains(u.unreached, id) {
+			u.world.of(id).serve(u, id, u.world.copyOf(e.Message))
+		}
 	}
 	u.verified = append(u.verified[max(0, len(u.verified)-100):], effects.Verified...)
 	u.news, u.sent, u.fatal = append(u.news, effects.News...), append(u.sent, effects.Send...), effects.Fatal
@@ -265,7 +268,7 @@ func (w *world) post(from ledger.ValidatorID, to *user, m wire.Message) {
 	if m = w.copyOf(m); w.tamper != nil {
 		m = w.tamper(from, m)
 	}
-	if m != nil {
+	if m != nil && !slices.Contains(to.unreached, from) {
 		w.mail = append(w.mail, letter{w.now.Add(tick + w.delay[from]), from, to, m})
 	}
 }

@@ -44,7 +44,7 @@ func (f *Forwarder) reassure() {
 	f.sentAt, f.number = f.env.Now, f.number+1
 	f.env.WakeAfter(f.env.Unit)
 	m := &wire.Forward{Generation: f.generation(), Sender: f.self, Number: f.number}
-	if leaders := f.ways(); len(leaders) > 0 && f.hasSecret() && f.secrets.seal(m, new(letter)) {
-		f.env.Send(leaders[f.env.Random.IntN(len(leaders))], m)
+	if f.hasSecret() && f.secrets.seal(m, new(letter)) {
+		f.post(m, f.ways(nil))
 	}
 }
