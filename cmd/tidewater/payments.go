@@ -182,7 +182,7 @@ func (f *submitFlags) submit(ctx context.Context, out *output, p ledger.Processo
 	if len(answer.Results) != 1 {
 		return fmt.Errorf("the gateway gave %d results for one entry; to find out, repeat the command with %s", len(answer.Results), f.retry())
 	}
-	return reportResult(out, answer.Results[0], f.retry())
+	return errors.Join(reportResult(out, answer.Results[0], f.retry()), answer.Unheard)
 }
 
 // reportResult prints a result, and fails unless its entry took effect.

@@ -1,6 +1,6 @@
 # 420: rows were called forgotten, and then paid
 
-Date: 2027-01-09. Commit: 2e56cfb. Status: current.
+Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [827](bug-827-a-refused-connection-passed-for-a-stopped-gateway.md).
 
 **Found by** a model that tested the clients.
 

@@ -143,23 +143,16 @@ func checkReference(text string) error {
 }
 
 func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, rows []*Row) error {
-	request, again := make([]api.Transfer, len(rows)), false
+	request := make([]api.Transfer, len(rows))
 	for i, r := range rows {
-		again = again || r.Status == api.Pending
 		request[i] = api.Transfer{Key: r.Key, From: r.From, To: r.To, Amount: r.Amount, Reference: r.Reference}
 	}
 	var answer api.Results
-	var err error
-	path, body, elsewhere := "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, false
+	submit := c.Offer
 	if f.confirming {
-		err = c.Submit(ctx, path, body, &answer, again)
-	} else {
-		elsewhere, err = c.Offer(ctx, path, body, &answer)
+		submit = c.Submit
 	}
-	for i := range rows {
-		rows[i].copied = rows[i].copied || again || elsewhere
-	}
-	if err != nil {
+	if err := submit(ctx, "/v1/transfers?wait="+wait.String(), api.Transfers{Transfers: request}, &answer); err != nil {
 		return err
 	}
 	if !slices.EqualFunc(answer.Results, rows, func(result api.Result, r *Row) bool { return result.Key == r.Key }) {
@@ -170,5 +163,5 @@ func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, 
 			r.Status, r.Position, r.Outcome = result.Status, result.Position, result.Outcome
 		}
 	}
-	return nil
+	return answer.Unheard
 }

@@ -26,7 +26,6 @@ type Row struct {
 	// An account that is routed is that of today's directory, and an earlier run may have paid by another.
 	fromRouted, toRouted bool
 	held                 bool // until its payee answers
-	copied               bool // this run may have left it at more than one gateway
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64
@@ -84,25 +83,20 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 	return err
 }
 
-// doubtForgotten takes back the results that need every gateway's word. Rows that a stopped gateway may have passed on come last,
-// since they stay pending until it is back.
-func (f *File) doubtForgotten() []span {
-	var plain, copied []span
+// doubtForgotten takes back the results that need every gateway's word.
+func (f *File) doubtForgotten() (spans []span) {
 	for i := range f.Rows {
-		row, spans := &f.Rows[i], &plain
-		if row.Status != api.Forgotten {
+		if f.Rows[i].Status != api.Forgotten {
 			continue
 		}
-		if row.Status = ""; row.copied {
-			row.Status, spans = api.Pending, &copied
-		}
+		f.Rows[i].Status = api.Pending
 		f.answered.Add(-1)
-		if len(*spans) == 0 || (*spans)[len(*spans)-1].end != i {
-			*spans = append(*spans, span{i, i})
+		if len(spans) == 0 || spans[len(spans)-1].end != i {
+			spans = append(spans, span{i, i})
 		}
-		(*spans)[len(*spans)-1].end++
+		spans[len(spans)-1].end++
 	}
-	return append(plain, copied...)
+	return spans
 }
 
 // begin learns where the log stands, since a key's result does not say whether this run has logged it.

@@ -176,7 +176,7 @@ func (r *run) judge(ctx context.Context, a attempt) error {
 	case api.IsTooLarge(a.err) && a.size() > 1:
 		r.batch = min(r.batch, (a.size()+1)/2)
 		return nil
-	case isCode(a.err, api.BodyTimeout):
+	case api.IsTooSlow(a.err):
 		r.window = min(r.window, fitting, (a.among+1)/2)
 	case a.took > askFor+askFor/4:
 		r.window = min(r.window, fitting)

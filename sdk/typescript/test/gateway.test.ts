@@ -134,11 +134,10 @@ test("a bad call of pay fails no other after a lost attempt, and none is told th
   const gateway = (await serve(t, hangUp, judge)).connect();
   const [first, bad, third, forgotten] = ["1", "2", "3", "4"].map((key) => gateway.pay(transfer(key)));
   const [paid] = await Promise.all([
-    Promise.all([first, third]),
+    Promise.all([first, third, forgotten]),
     assert.rejects(bad!, { name: "InDoubt", results: [pending("2")] }),
-    assert.rejects(forgotten!, { name: "InDoubt", results: [pending("4")] }),
   ]);
-  assert.deepEqual(paid, [committed("1", 1), committed("3", 3)]);
+  assert.deepEqual(paid, [committed("1", 1), committed("3", 3), { key: "4", status: "forgotten" }]);
 });
 
 test("calls of pay with an unknown token cost one request", async (t) => {
@@ -543,36 +542,10 @@ test("a standby that gives no answer hides no other from a forgotten key", async
   assert.deepEqual(await gateway.pay(transfer("1")), committed("1", 7));
 });
 
-/** A fetch for which nothing listens at a URL while `stopped` says so. */
-function without(url: string, stopped = () => true): typeof fetch {
-  const refused = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
-  return (to, options) =>
-    String(to).startsWith(`${url}/`) && stopped() ? Promise.reject(refused) : fetch(to, options);
-}
-
-test("a standby that does not run holds no copy, until the call sends it one", async (t) => {
-  const forgotten = { key: "1", status: "forgotten" };
-  const [open, done] = [
-    json({ results: [forgotten, pending("2")], behind: true }),
-    results(forgotten, committed("2", 8)),
-  ];
-  const [first, standby] = [await serve(t, open, open, done), await serve(t, hangUp)];
-  const pay = (timeoutMs: number, stopped?: () => boolean) =>
-    first
-      .connect({ url: [first.url, standby.url], fetch: without(standby.url, stopped), timeoutMs })
-      .transfer([transfer("1"), transfer("2")]);
-  await assert.rejects(
-    pay(3000, () => first.requests.length < 2),
-    { name: "InDoubt" },
-  );
-  assert.deepEqual(await pay(60_000), [forgotten, committed("2", 8)]);
-});
-
 test("what one gateway refuses for its horizon is asked of the others", async (t) => {
   const [narrow, wide] = [await serve(t, problem(400, "undated_key")), await serve(t, results(committed("1", 7)))];
   const url = [narrow.url, wide.url];
   assert.deepEqual(await narrow.connect({ url }).pay(transfer("1")), committed("1", 7));
-  await assert.rejects(narrow.connect({ url, fetch: without(wide.url) }).pay(transfer("1")), refusal("undated_key"));
   const [short, long] = [
     await serve(t, problem(410, "beyond_horizon")),
     await serve(t, (response) => response.end('data: {"position": 1}\n\n')),
@@ -586,7 +559,10 @@ test("what is refused for a horizon is not offered to a gateway that is down beh
   const [narrow, down] = [await serve(t, problem(400, "undated_key")), await serve(t, json({}, 502))];
   const wide = await serve(t, results(committed("1", 7)));
   const pay = (...url: string[]) => narrow.connect({ url, timeoutMs: 20_000 }).pay(transfer("1"));
-  await assert.rejects(pay(narrow.url, down.url), refusal("undated_key"));
+  await assert.rejects(
+    pay(narrow.url, down.url),
+    (error) => error instanceof InDoubt && refusal("undated_key")(error.cause),
+  );
   assert.deepEqual(await pay(narrow.url, down.url, wide.url), committed("1", 7));
 });
 

@@ -50,7 +50,7 @@ func (c *Caller) Get(ctx context.Context, path string, answer any) error {
 // Post sends request to a path, and fills answer.
 func (c *Caller) Post(ctx context.Context, path string, request, answer any) error {
 	if results, submits := answer.(*Results); submits {
-		return c.Submit(ctx, path, request, results, false)
+		return c.Submit(ctx, path, request, results)
 	}
 	body, err := json.Marshal(request)
 	if err != nil {
@@ -207,7 +207,7 @@ func (c *Caller) TransferWith(ctx context.Context, receipts ReceiptForm, transfe
 func (c *Caller) Events(ctx context.Context, after uint64, visit func(Event) bool) error {
 	urls := c.urls()
 	notBefore := make([]time.Time, len(urls))
-	for turn, broken, pause := 0, 0, firstPause; ; pause = min(2*pause, longestPause) {
+	for turn, broken, pause := int(c.current.Load()), 0, firstPause; ; pause = min(2*pause, longestPause) {
 		from := after
 		err := c.stream(ctx, urls[turn], after, func() { broken = 0 }, func(e Event) bool {
 			after, pause = e.Position, firstPause
@@ -289,7 +289,13 @@ func (c *Caller) fetch(ctx context.Context, method, url, path string, request []
 }
 
 // IsTooLarge reports whether a gateway, or a proxy before it, has refused a request for its size.
-func IsTooLarge(err error) bool { return hasStatus(err, http.StatusRequestEntityTooLarge) }
+func IsTooLarge(err error) bool { return hasStatus(lastOf(err), http.StatusRequestEntityTooLarge) }
+
+// IsTooSlow reports whether a gateway has refused a request because its body took too long.
+func IsTooSlow(err error) bool {
+	problem, refused := errors.AsType[*Problem](lastOf(err))
+	return refused && problem.Code == BodyTimeout
+}
 
 const jsonType = "application/json"
 

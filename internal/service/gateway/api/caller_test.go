@@ -1,17 +1,14 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 )
 
@@ -163,23 +160,21 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 	)
 	for name, c := range map[string]struct {
 		first, standby []any
-		arrived        bool
 		want           Status
 	}{
-		"never sent before":             {[]any{forgotten}, nil, false, Pending},
-		"an earlier call's copy waits":  {[]any{forgotten}, []any{behind}, false, Pending},
-		"only the first has a horizon":  {[]any{UndatedKey}, []any{committed}, false, Committed},
-		"pending at the first":          {[]any{behind}, []any{forgotten}, false, Pending},
-		"an answer was lost":            {nil, []any{forgotten}, false, Pending},
-		"refused by the first":          {[]any{Learning}, []any{forgotten}, false, Pending},
-		"sent before, and one silent":   {[]any{forgotten}, nil, true, Pending},
-		"sent before, and one refuses":  {[]any{forgotten}, []any{Overloaded}, true, Pending},
-		"sent before, and logged":       {[]any{forgotten}, []any{committed}, true, Committed},
-		"sent before, forgotten by all": {[]any{forgotten}, []any{forgotten}, true, Forgotten},
+		"one is silent":                {[]any{forgotten}, nil, Pending},
+		"an earlier call's copy waits": {[]any{forgotten}, []any{behind}, Pending},
+		"only the first has a horizon": {[]any{UndatedKey}, []any{committed}, Committed},
+		"pending at the first":         {[]any{behind}, []any{forgotten}, Pending},
+		"an answer was lost":           {nil, []any{forgotten}, Pending},
+		"refused by the first":         {[]any{Learning}, []any{forgotten}, Pending},
+		"one refuses":                  {[]any{forgotten}, []any{Overloaded}, Pending},
+		"logged by the other":          {[]any{forgotten}, []any{committed}, Committed},
+		"forgotten by all":             {[]any{forgotten}, []any{forgotten}, Forgotten},
 	} {
 		caller := Caller{URL: serve(t, c.first...), Standbys: []string{serve(t, c.standby...)}}
 		var answer Results
-		if err := caller.Submit(t.Context(), "/", nil, &answer, c.arrived); err != nil || answer.Results[0].Status != c.want {
+		if err := caller.Submit(t.Context(), "/", nil, &answer); err != nil || answer.Results[0].Status != c.want {
 			t.Errorf("%s: got %+v (%v), want %s", name, answer, err, c.want)
 		}
 	}
@@ -187,7 +182,7 @@ func TestAKeyIsForgottenOnlyIfNoGatewayMayHoldACopy(t *testing.T) {
 
 func TestASilentStandbyHidesNoRefusal(t *testing.T) {
 	caller := Caller{URL: serve(t, UndatedKey), Standbys: []string{serve(t)}}
-	if err := caller.Submit(t.Context(), "/", nil, new(Results), false); err == nil || !strings.Contains(err.Error(), string(UndatedKey)) {
+	if err := caller.Submit(t.Context(), "/", nil, new(Results)); err == nil || !strings.Contains(err.Error(), string(UndatedKey)) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -198,29 +193,6 @@ func TestAStandbyTakesBackNoResult(t *testing.T) {
 	var answer Results
 	if err := caller.Post(t.Context(), "/", nil, &answer); err != nil || answer.Results[0].Status != Pending || answer.Results[1].Status != Committed {
 		t.Errorf("got %+v (%v)", answer, err)
-	}
-}
-
-func TestAGatewayThatDoesNotRunHoldsNoCopyUntilTheRequestIsSentAgain(t *testing.T) {
-	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == "stopped:80" {
-			return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}}
-	submit := func(reply any) (answer Results, err error) {
-		caller := Caller{URL: serve(t, reply), Standbys: []string{"http://stopped"}, HTTP: &http.Client{Transport: transport}}
-		err = caller.Submit(t.Context(), "/", nil, &answer, false)
-		return answer, err
-	}
-	for other, want := range map[Status]Status{Committed: Forgotten, Pending: Pending} {
-		answer, err := submit(fmt.Sprintf(`{"results": [{"key": "1", "status": "forgotten"}, {"key": "2", "status": %q}]}`, other))
-		if err != nil || answer.Results[0].Status != want {
-			t.Errorf("beside one that is %s: got %+v (%v), want %s", other, answer, err, want)
-		}
-	}
-	if _, err := submit(UndatedKey); !isHorizons(err) {
-		t.Errorf("an undated key gets %v", err)
 	}
 }
 

@@ -19,14 +19,6 @@ type statusError struct {
 
 func (e *statusError) Error() string { return e.text }
 
-// delayed gives an error that has lost its cause the Retry-After of that.
-type delayed struct {
-	error
-	retryAfter time.Duration
-}
-
-func (d delayed) Unwrap() error { return d.error }
-
 // hasStatus reports whether a gateway, or a proxy before it, has answered so.
 func hasStatus(err error, status int) bool {
 	problem, refused := errors.AsType[*Problem](err)
@@ -51,9 +43,8 @@ func retryAfterIn(h http.Header) time.Duration {
 
 // RetryAfter returns how long the answer that an error stands for has asked its caller to wait, or zero.
 func RetryAfter(err error) time.Duration {
-	if d, is := errors.AsType[delayed](err); is {
-		return d.retryAfter
-	} else if problem, is := errors.AsType[*Problem](err); is {
+	err = lastOf(err)
+	if problem, is := errors.AsType[*Problem](err); is {
 		return problem.RetryAfter
 	} else if plain, is := errors.AsType[*statusError](err); is {
 		return plain.retryAfter
@@ -65,7 +56,7 @@ func RetryAfter(err error) time.Duration {
 // and up to a quarter more, so that callers spread out.
 func Delay(err error, least time.Duration) time.Duration {
 	if asked := RetryAfter(err); asked > 0 {
-		return max(least, asked+rand.N(min(asked/4, time.Second)))
+		return max(least, asked+rand.N(1+min(asked/4, time.Second)))
 	}
 	return least
 }

@@ -7,7 +7,7 @@ const RevocationsPath = "/v1/revocations"
 
 // Revocation is its body.
 type Revocation struct {
-	TokenID   string              `json:"token_id" doc:"The first 12 hexadecimal digits of the token's SHA-256 hash, which the token file has."`
+	TokenID   string              `json:"token_id" doc:"The first 12 hexadecimal digits of the hash that the token file has, or of the token's SHA-256 hash. Those differ for a token with limits, and a gateway then knows it only by the first."`
 	Processor *ledger.ProcessorID `json:"processor,omitzero" doc:"Whose token it is. Without this, the gateway must know the token."`
 }
 

@@ -50,18 +50,33 @@ func (s *silence) since(at *time.Time) time.Duration {
 	return time.Since(*at)
 }
 
-// do is that of the HTTP client, but fails if the gateway falls silent before its answer begins. Nothing that it starts
-// outlives it, so the Caller and its transport are their owner's again when a call returns.
+// do is that of the HTTP client, but fails if the gateway falls silent before its answer has ended. Nothing that it starts
+// outlives a wait, so the Caller and its transport are their owner's again when a call returns.
 func (c *Caller) do(url string, request *http.Request) (*http.Response, error) {
 	client := cmp.Or(c.HTTP, http.DefaultClient)
 	if len(c.Standbys) == 0 {
 		return client.Do(request)
 	}
-	s, began := c.silenceOf(url), time.Now()
 	ctx, end := context.WithCancelCause(request.Context())
+	watch := func() func() { return c.watch(ctx, url, end) }
+	defer watch()()
+	response, err := client.Do(request.WithContext(ctx))
+	if err != nil {
+		end(nil)
+		return nil, err
+	}
+	s := c.silenceOf(url)
+	s.note(&s.heardAt)
+	response.Body = watchedBody{response.Body, watch, end}
+	return response, nil
+}
+
+// watch ends a request if its gateway falls silent before the returned function is called.
+func (c *Caller) watch(ctx context.Context, url string, end context.CancelCauseFunc) (stop func()) {
+	s, began := c.silenceOf(url), time.Now()
 	waiting, answered := context.WithCancel(ctx)
 	watched := make(chan struct{})
-	watch := time.AfterFunc(askAliveEvery, func() {
+	timer := time.AfterFunc(askAliveEvery, func() {
 		defer close(watched)
 		for waiting.Err() == nil {
 			if c.checkAlive(waiting, url, began); waiting.Err() == nil && s.since(&s.silentAt) < time.Since(began) {
@@ -70,28 +85,27 @@ func (c *Caller) do(url string, request *http.Request) (*http.Response, error) {
 			Pause(waiting, nil, askAliveEvery-s.since(&s.heardAt))
 		}
 	})
-	defer func() {
-		if answered(); !watch.Stop() {
+	return func() {
+		if answered(); !timer.Stop() {
 			<-watched
 		}
-	}()
-	response, err := client.Do(request.WithContext(ctx))
-	if err != nil {
-		end(nil)
-		return nil, err
 	}
-	s.note(&s.heardAt)
-	response.Body = endingBody{response.Body, end}
-	return response, nil
 }
 
-// endingBody ends its request's context when it is closed.
-type endingBody struct {
+// watchedBody watches only while it waits for bytes, since a slow reader is not a silent gateway. Its bytes may have waited in a
+// buffer, so they are no sign of life for other calls.
+type watchedBody struct {
 	io.ReadCloser
-	end context.CancelCauseFunc
+	watch func() (stop func())
+	end   context.CancelCauseFunc
 }
 
-func (b endingBody) Close() error {
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer b.watch()()
+	return b.ReadCloser.Read(p)
+}
+
+func (b watchedBody) Close() error {
 	defer b.end(nil)
 	return b.ReadCloser.Close()
 }
