@@ -62,12 +62,21 @@ func (c *Clients) Stop() {
 	c.running.Wait()
 }
 
-// Answered returns the last position that a deputy has given out. The gateway's reads must not be of an earlier one.
+// Answered returns the last position that has been given out here. The gateway's reads must not be of an earlier one.
 func (c *Clients) Answered() uint64 {
 	if c == nil {
 		return 0
 	}
 	return c.answered.Load()
+}
+
+// give must be told each position before it leaves this package. It returns the highest so far.
+func (c *Clients) give(position uint64) uint64 {
+	for {
+		if had := c.answered.Load(); had >= position || c.answered.CompareAndSwap(had, position) {
+			return max(had, position)
+		}
+	}
 }
 
 // Foremost returns the deputy, or else the gateway's own client.
@@ -145,10 +154,7 @@ func (c *Clients) CommitBy(ctx context.Context, deadline time.Time, entries ...l
 	} else if len(results) == 0 {
 		return c.own.CommitBy(ctx, deadline, entries...)
 	}
-	last := slices.MaxFunc(results, func(a, b client.Result) int { return cmp.Compare(a.Position, b.Position) }).Position
-	for had := c.answered.Load(); had < last && !c.answered.CompareAndSwap(had, last); {
-		had = c.answered.Load()
-	}
+	c.give(slices.MaxFunc(results, func(a, b client.Result) int { return cmp.Compare(a.Position, b.Position) }).Position)
 	if !slices.ContainsFunc(results, isOpen) {
 		return results, nil
 	}

@@ -107,6 +107,14 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 func (v *View) PayableHold(ctx context.Context, position uint64) (_ ledger.Entry, found bool, err error) {
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
+	payable := func(e *history.Event) bool { return e.Outcome == ledger.Held && e.To.Processor == v.Processor }
+	if v.IsLearning() { // the hold may lapse before the history has it
+		e, err := v.Writers.EntryAt(overtime, position)
+		if errors.Is(err, client.ErrForeignEntry) || errors.Is(err, client.ErrNotFound) {
+			return ledger.Entry{}, false, nil
+		}
+		return e.Entry, err == nil && payable(&e), err
+	}
 	if position <= v.Client.Progress().Position {
 		err = v.History.Await(overtime, position)
 	} else {
@@ -116,5 +124,5 @@ func (v *View) PayableHold(ctx context.Context, position uint64) (_ ledger.Entry
 		return ledger.Entry{}, false, err
 	}
 	e, found, err := v.EventAt(ctx, position)
-	return e.Entry, found && e.Outcome == ledger.Held && e.To.Processor == v.Processor, err
+	return e.Entry, found && payable(&e), err
 }
