@@ -21,7 +21,7 @@ var (
 
 // A Monitor counts steps and not time, so that a machine which has been frozen or is crowded draws no conclusion from that.
 const (
-	// It asks after quietSteps without progress, and waits at least as many for the answers.
+	// It asks after quietSteps without progress, and waits as many for the answers.
 	quietSteps, doubtSteps = 8, 3
 	// A question is repeated after resendSteps, and one after warmSteps keeps the connections open.
 	resendSteps, warmSteps = 4, 300
@@ -46,7 +46,6 @@ type Monitor struct {
 	witnesses []ledger.ValidatorID
 	roster    *ledger.Roster // of which they were drawn
 	age       int            // of the last question, in steps
-	took      int            // until half had answered the last that they did
 
 	loopRan   atomic.Bool
 	loopAsked bool
@@ -72,7 +71,7 @@ func (m *Monitor) Step() (doubtful bool, fault error) {
 	at := m.client.Progress()
 	quiet := m.countQuiet(at)
 	unheard, heldUp := m.askFleet(quiet), m.askLoop()
-	patience := max(quietSteps, 2*m.took)
+	patience := quietSteps
 	if at.State == Learning {
 		patience, heldUp = learningFactor*patience, false // it may well be busy for seconds
 	}
@@ -102,10 +101,13 @@ func (m *Monitor) countQuiet(at Progress) int {
 	if m.flowed++; m.still < quietSteps-1 {
 		return max(m.still, m.unserved)
 	}
-	before := m.arrived
+	before, awaited := m.arrived, c.pool.Streamed // old receipts and the like may come from one validator that is cut off too
+	if at.State == Learning {
+		awaited = c.pool.Arrived
+	}
 	m.arrived = 0
 	for _, id := range c.Roster().Fleet {
-		m.arrived += c.pool.Arrived(id)
+		m.arrived += awaited(id)
 	}
 	if m.still >= quietSteps && m.arrived >= before+flowingBytes { // signs of life would wait behind those on a narrow link
 		m.flowed = 0
@@ -123,10 +125,10 @@ func (m *Monitor) askFleet(quiet int) (unheard int) {
 		m.roster, m.witnesses, m.heard, m.age = roster, fleet[:min(len(fleet), witnesses)], nil, warmSteps
 	}
 	if m.age++; m.heard != nil && 2*len(m.heard) >= len(m.witnesses) {
-		m.took, m.heard = m.age, nil
+		m.heard = nil
 	}
-	// An answer that was slow has lengthened the patience, so the next question soon shows whether it still is.
-	if m.heard == nil && (m.age >= warmSteps || m.age >= resendSteps && (quiet >= quietSteps || 2*m.took > quietSteps)) {
+	// On a slow link the answers to repeats keep coming, so it needs no more patience than a quick one.
+	if m.heard == nil && (m.age >= warmSteps || m.age >= resendSteps && quiet >= quietSteps) {
 		m.heard, m.age = map[ledger.ValidatorID]bool{}, 0
 	}
 	if m.heard == nil {

@@ -23,6 +23,14 @@ func (h *hub) Arrived(id ledger.ValidatorID) uint64 {
 	return 0
 }
 
+// Streamed is Arrived for only the updates of blocks that are being followed.
+func (h *hub) Streamed(id ledger.ValidatorID) uint64 {
+	if l := h.linkTo(wire.ToValidator(id)); l != nil {
+		return l.streamed.Load()
+	}
+	return 0
+}
+
 // Forgo implements inflow.Link.
 func (h *hub) Forgo(id ledger.ValidatorID, request uint64) {
 	if l := h.linkTo(wire.ToValidator(id)); l != nil {
@@ -41,12 +49,16 @@ func (l *link) want(frame []byte) {
 
 // progress is told of each few bytes of an answer. An error ends the connection.
 func (l *link) progress(a *arriving, bytes int) error {
+	request, answers := wire.Answers(a.data)
+	if answers && request == 0 {
+		l.streamed.Add(uint64(bytes))
+	}
 	if l.arrived.Add(uint64(bytes)); a.missing <= freeBytes || time.Since(a.since) < forgoneTime {
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if request, ok := wire.Answers(a.data); ok && slices.Contains(l.forgone, request) {
+	if answers && slices.Contains(l.forgone, request) {
 		return errForgone
 	}
 	return nil

@@ -3,8 +3,11 @@
 package gateway_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,6 +69,49 @@ func TestAGatewaySaysWithinTwoSecondsWhatItCannotDo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (n simulated) expectCutToShow(t *testing.T, g *memfleet.Gateway) {
+	t.Helper()
+	time.Sleep(2 * time.Second)
+	refused(t, g.Caller, "GET", "/readyz", nil, api.Unavailable, "")
+}
+
+func TestEachCutOfALinkThatFlapsShowsWithinTwoSeconds(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		g, random := n.ready(t, 0, gateway.Config{}), rand.New(rand.NewPCG(1, 0))
+		for range 20 {
+			mend := g.HoldDialled()
+			n.expectCutToShow(t, g)
+			time.Sleep(time.Duration(random.Int64N(int64(4 * time.Second))))
+			mend()
+			time.Sleep(time.Millisecond << random.IntN(11))
+		}
+	})
+}
+
+// One validator is at the gateway's site, and still gives old receipts.
+func TestACutShowsWhileOldReceiptsAreRead(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		earlier := n.ready(t, 0, gateway.Config{})
+		var old []uint64
+		for key := range uint64(100) {
+			old = append(old, pay(t, earlier.Caller, transfer(1+key, "0:1", "1:1", 1))[0].Position)
+		}
+		g := n.ready(t, 0, gateway.Config{})
+		for _, v := range n.Validators[:3] {
+			v.Stop()
+		}
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		for i, position := range old {
+			reading.Go(func() {
+				time.Sleep(time.Duration(i) * 30 * time.Millisecond)
+				_ = g.Caller.Get(t.Context(), fmt.Sprintf("/v1/receipts/%d?wait=1s", position), new(any))
+			})
+		}
+		n.expectCutToShow(t, g)
+	})
 }
 
 func TestAnInstantPaymentIsGivenBackInTimeForTheStandby(t *testing.T) {
