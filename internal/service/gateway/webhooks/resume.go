@@ -20,6 +20,14 @@ type notes struct {
 	Earlier  []skip   `json:"skipped_earlier,omitempty"`
 	// Repeating is how far a cursor without notes had come, before it began again.
 	Repeating uint64 `json:"repeating,omitempty"`
+	// Whole says that these notes go back to the cursor's beginning.
+	Whole bool `json:"whole,omitempty"`
+}
+
+// areWhole also goes by what the notes of earlier releases show: that the cursor has begun again, or began with them.
+func (n notes) areWhole() bool {
+	first := append(slices.Clip(n.Earlier), n.skip)[0]
+	return n.Whole || n.Repeating != 0 || first.From == 0 && first.To != 0
 }
 
 // skip says that the events after From and up to To were passed only for the setting after.
@@ -48,9 +56,10 @@ func (n notes) sameReceiver(other notes) bool {
 // resume takes a saved cursor, as far as it holds under the present settings. The zero file is none.
 func (s *sender) resume(file cursorFile) {
 	s.notes = s.receiver()
+	s.Whole = s.OldLedger // on any other, all are
 	switch {
 	case file.After == 0 && file.Sending == 0:
-	case len(file.Receiver) == 0 || file.Unnoted != 0:
+	case len(file.Receiver) == 0 || file.Unnoted != 0 || s.OldLedger && !file.areWhole():
 		s.Repeating = file.After
 		s.log.Warn("a webhook's cursor does not say what it has skipped, so its events are sent again, once", "had_reached", file.After)
 	case !file.sameReceiver(s.notes):

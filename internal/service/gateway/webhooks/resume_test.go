@@ -80,6 +80,26 @@ func TestAnAfterThatWasCorrectedBeforeAnUpgradeSkipsNothing(t *testing.T) {
 	}
 }
 
+// Under e0575b3, a wrong after was taken out. 537f0ad then gave the cursor notes that show nothing of that.
+func TestACursorThatMayBeOlderThanItsNotesBeginsAgainOnce(t *testing.T) {
+	plain, _ := begin(cursorFile{}, none, "a", "1")
+	spared, _ := begin(cursorFile{}, 50, "a", "1")
+	for _, c := range []struct {
+		file      cursorFile
+		oldLedger bool
+		want      uint64
+	}{{plain.reaching(6000), true, 0}, {plain.reaching(6000), false, 6000}, {spared.reaching(6000), true, 6000}, {cursorFile{}, true, 0}} {
+		s, _ := begin(cursorFile{}, none, "a", "1")
+		s.OldLedger = c.oldLedger
+		if s.resume(c.file); s.at.After != c.want {
+			t.Errorf("%+v begins after %d", c, s.at.After)
+		}
+		if s.resume(s.reaching(7000)); s.at.After != 7000 {
+			t.Errorf("%+v begins after %d at the next start", c, s.at.After)
+		}
+	}
+}
+
 func TestOnlyARepeatPassesTheHorizon(t *testing.T) {
 	for floor, want := range map[uint64]uint64{4500: 4500, 5500: 5000} {
 		s, log := begin(cursorFile{cursor: cursor{After: 5000, Sending: 4000}}, 1, "a", "1")

@@ -48,6 +48,8 @@ type Options struct {
 	Network   canon.Hash
 	Processor ledger.ProcessorID
 	Dir       string // for the cursors
+	// OldLedger says that a release which kept no notes may have served the ledger.
+	OldLedger bool
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
 }
