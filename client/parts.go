@@ -27,6 +27,7 @@ type Client struct {
 	// revoking has the ledger.Key under which each ledger.User is revoked. Repeats share it, since every entry takes room in the log's list.
 	revoking sync.Map
 	counted  counted
+	roomUsed atomic.Int64 // of ledger.FirstRevocations, in that list
 }
 
 // Orders has a shorthand for each kind of entry. Client.Commit also takes the optional fields: a Reference, a Deadline, and Linked to make a chain.

@@ -43,18 +43,12 @@ func (c *Client) Revoke(ctx context.Context, users ...ledger.User) (position uin
 	return at.Position, err
 }
 
-// RoomToRevoke returns how many more users the log's list takes. It may be too high while the client is learning.
-func (c *Client) RoomToRevoke(ctx context.Context) (int, error) {
-	listed, err := c.listed(ctx)
-	return listed.Room(), err
-}
-
-func (c *Client) listed(ctx context.Context) (ledger.Users, error) {
-	var listed ledger.Users
-	if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
-		return nil, err
+// RoomToRevoke returns how many more users the log's list takes. It does not wait, and may be too high while the client is learning.
+func (c *Client) RoomToRevoke(context.Context) (int, error) {
+	if c.running.Err() != nil {
+		return 0, c.closed()
 	}
-	return listed, nil
+	return ledger.FirstRevocations - int(c.roomUsed.Load()), nil
 }
 
 // listRevoked returns once the log's list has the users.
@@ -85,8 +79,8 @@ func (c *Client) listRevoked(ctx context.Context, users []ledger.User) error {
 
 // unlisted returns the users that the log's list lacks, unless it has no room for any.
 func (c *Client) unlisted(ctx context.Context, users []ledger.User) ([]ledger.User, error) {
-	listed, err := c.listed(ctx)
-	if err != nil {
+	var listed ledger.Users
+	if err := c.call(ctx, func(l *loop) { listed = l.writer.Revoked() }); err != nil {
 		return nil, err
 	}
 	users = slices.DeleteFunc(users, func(u ledger.User) bool { return slices.Contains(listed, u) })
@@ -108,15 +102,13 @@ func (c *Client) awaitProgress(ctx context.Context, reached func(Progress) bool)
 	}
 }
 
-// isWithdrawn reports whether a backlog has been withdrawn, or its user revoked.
+// isWithdrawn reports whether a backlog has been withdrawn, or its user is revoked at present. That may be undone before it is logged.
 func (l *loop) isWithdrawn(b *Backlog) bool {
-	if l.options.Revocations != nil && b.User != (ledger.User{}) && l.options.Revocations.Has(b.User) {
-		b.Withdraw()
-	}
-	return b.withdrawn.Load()
+	return b.withdrawn.Load() || l.options.Revocations != nil && b.User != (ledger.User{}) && l.options.Revocations.Has(b.User)
 }
 
 func (l *loop) noteRevoked(users []ledger.User) {
+	l.roomUsed.Store(int64(ledger.FirstRevocations - l.writer.Revoked().Room()))
 	if l.options.Revocations != nil && len(users) > 0 {
 		l.options.Revocations.Add(users...)
 	}

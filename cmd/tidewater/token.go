@@ -86,9 +86,13 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context, out *output) error {
+	live, _ := tokens.Load(c.TokenFile) // Revoke says what is wrong with the file
 	ids, err := tokens.Revoke(c.TokenFile, c.Name)
 	if err != nil {
 		return err
+	}
+	if !slices.ContainsFunc(live, func(g tokens.Grant) bool { return g.Name == c.Name }) {
+		fmt.Fprintf(stderr, "%s was no longer in use in %s, so this revokes the IDs that it had there: %v\n", c.Name, c.TokenFile, ids)
 	}
 	result := struct {
 		Revoked  string `json:"revoked"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -30,6 +31,8 @@ const (
 type Service struct {
 	*view.View
 	Tokens *tokens.Set
+
+	strangers strangers
 }
 
 // Revoke refuses a token at once, and answers when that is in force in the log. Otherwise Run goes on with it.
@@ -50,32 +53,25 @@ func (s *Service) Revoke(ctx context.Context, in *call.Upload) (*call.Answer[api
 		return nil, api.Problemf(api.InvalidParameter, "this gateway does not know the token, and %d such tokens are revoked already; "+
 			"ask a gateway whose token file has it", tokens.MaxStrangers).At("token_id")
 	}
-	position, err := s.log(ctx, id)
+	if p := s.RefusesWork(view.NeedsLog); p != nil {
+		p.Detail = "this gateway refuses the token, but cannot log that now: " + p.Detail
+		return nil, p
+	}
+	var position uint64
+	err := s.awaitTurn(ctx, id)
+	if err == nil {
+		position, err = s.log(ctx, id)
+	}
 	const onlyHere = "this gateway refuses the token, but %v; revoke it in the token file of every gateway"
 	switch {
 	case errors.Is(err, client.ErrNoRevocations):
 		return nil, api.Problemf(api.SwitchNeeded, onlyHere, err)
-	case errors.Is(err, client.ErrTooManyRevocations):
+	case errors.Is(err, client.ErrTooManyRevocations), errors.Is(err, errHalfFull):
 		return nil, api.Problemf(api.Inexpressible, onlyHere, err)
 	case err != nil:
 		return nil, api.Problemf(api.NotCommitted, "this gateway refuses the token, but that is not yet in force in the log (%v); ask again", err)
 	}
 	return &call.Answer[api.Revoked]{Body: api.Revoked{Position: position}}, nil
-}
-
-// checkRoomForStranger keeps the list's last room, which is all that a replaced key gets, for tokens that a file names. Counting
-// strangers does not, since a thief with the key can fill the list with repeats of one. Each gateway may take tokens.MaxStrangers
-// before it sees the room shrink, so it stops at half of the list: the last room then outlasts seven gateways in one stall.
-func (s *Service) checkRoomForStranger(ctx context.Context) error {
-	if s.IsLearning() { // it cannot count those that the log has
-		return call.Learning()
-	}
-	room, err := s.Client.RoomToRevoke(context.WithoutCancel(ctx)) // even the shortest wait takes the request
-	if err == nil && room <= ledger.FirstRevocations/2 {
-		return api.Problemf(api.InvalidParameter, "this gateway does not know the token, and the log's list has room for only %d more; "+
-			"ask a gateway whose token file has it", room).At("token_id")
-	}
-	return err
 }
 
 // readID takes only a token of this processor's, since a position would say nothing of any other.
@@ -122,6 +118,12 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		}
 		for by, ids := range s.Tokens.Revoked.Unlogged() {
+			if by != tokens.Owner {
+				ids = slices.DeleteFunc(ids, func(id ledger.User) bool { return s.takeTurn(ctx, id) != nil })
+			}
+			if len(ids) == 0 {
+				continue
+			}
 			attempt, cancel := context.WithTimeout(client.WithBacklog(ctx, &client.Backlog{User: by}), attemptFor)
 			if _, err := s.log(attempt, ids...); err != nil && ctx.Err() == nil {
 				unlogged.Do(func() { s.Logger.Warn("a revocation is not yet in force in the log", "token_ids", ids, "error", err) })

@@ -207,7 +207,7 @@ func (a group) protect(op *huma.Operation) {
 		for _, scope := range a.also {
 			p = cmp.Or(p, a.server.Gate.Authorize(r, scope))
 		}
-		if onlyReads := a.scope == tokens.Read && a.also == nil; p == nil && !onlyReads {
+		if onlyReads := a.scope == tokens.Read && a.also == nil; p == nil && !onlyReads && op.Path != api.RevocationsPath { // which refuses the token first
 			p = a.server.View.RefusesWork(needOf(op.Path))
 		}
 		if p != nil {

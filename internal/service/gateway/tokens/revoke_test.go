@@ -1,9 +1,12 @@
 package tokens
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -85,6 +88,35 @@ func TestARepeatedRevocationSparesALineThatIsCommentedOut(t *testing.T) {
 	for range 2 {
 		if ids, err := Revoke(path, "stolen"); err != nil || len(ids) != 1 || ids[0] == other.ID() {
 			t.Errorf("it revokes %v: %v", ids, err)
+		}
+	}
+}
+
+// Each seed adds tokens under one name, and revokes them, comments them out or deletes their lines.
+func TestARevocationByNameCoversTheLastTokenOfThatNameOrFails(t *testing.T) {
+	for seed := range uint64(40) {
+		random, path := rand.New(rand.NewPCG(seed, 0)), fileWithTokens(t)
+		for range 4 {
+			_, err := Add(path, "shop", Pay)
+			must(t, err)
+			grants, err := Load(path)
+			must(t, err)
+			text, err := os.ReadFile(path)
+			must(t, err)
+			last := grants[len(grants)-1]
+			line := last.Line()
+			edited := []string{line, "", "#" + line, "# " + line, "  ## " + line, "old" + fmt.Sprint(len(text)) + line}[random.IntN(6)]
+			must(t, os.WriteFile(path, []byte(strings.Replace(string(text), line, edited, 1)), 0o600))
+			for range 2 {
+				ids, err := Revoke(path, "shop")
+				if err == nil && !slices.Contains(ids, last.ID()) || err != nil && strings.Contains(" "+strings.ReplaceAll(edited, "#", " "), " shop ") {
+					t.Fatalf("seed %d: after its line became %q, it revokes %v: %v", seed, edited, ids, err)
+				}
+				live, err := Load(path)
+				if must(t, err); slices.ContainsFunc(live, func(g Grant) bool { return slices.Contains(ids, g.ID()) }) {
+					t.Fatalf("seed %d: it revokes a token of another name", seed)
+				}
+			}
 		}
 	}
 }

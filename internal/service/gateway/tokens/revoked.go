@@ -22,6 +22,7 @@ type Revoked struct {
 	dir      string
 	logged   sync.Map // a set of ledger.User
 	wanted   sync.Map // for each ledger.User, the ledger.Users who have asked for its revocation
+	aliases  sync.Map // for each limited token that has been shown, its other ID
 	wanting  sync.Mutex
 	saving   sync.Mutex
 	unsynced bool // the folder has changed since its last sync
@@ -46,8 +47,20 @@ func OpenRevoked(dir string) (*Revoked, error) {
 
 // Has reports whether a token is revoked, in the log or not.
 func (r *Revoked) Has(id ledger.User) bool {
-	return slices.ContainsFunc(r.askers(id), func(by ledger.User) bool { return !r.isLogged(by) }) || r.isLogged(id)
+	mayAsk := func(by ledger.User) bool { return !r.isStopped(by) }
+	return slices.ContainsFunc(r.askers(id), mayAsk) || slices.ContainsFunc(r.askers(r.aliasOf(id)), mayAsk) || r.isStopped(id)
 }
+
+// aliasOf returns the start of a token's plain hash. That is its ID unless it has limits, and revokes it in either case. Only
+// the token itself gives that hash, but a gateway has nothing of a token's to withdraw until it has been shown it.
+func (r *Revoked) aliasOf(id ledger.User) ledger.User {
+	if alias, found := r.aliases.Load(id); found {
+		return alias.(ledger.User)
+	}
+	return id
+}
+
+func (r *Revoked) isStopped(id ledger.User) bool { return r.isLogged(id) || r.isLogged(r.aliasOf(id)) }
 
 func (r *Revoked) isLogged(id ledger.User) bool {
 	_, found := r.logged.Load(id)
@@ -63,7 +76,7 @@ func (r *Revoked) askers(id ledger.User) ledger.Users {
 // Want revokes a token here, until the log has. That is undone if the log first revokes the token that asks, which may be stolen
 // and revoked already, without this gateway knowing.
 func (r *Revoked) Want(id, by ledger.User) {
-	if by == id {
+	if by == id || r.aliasOf(by) == id {
 		by = Owner
 	}
 	r.wanting.Lock()
@@ -92,7 +105,7 @@ func (r *Revoked) Unlogged() map[ledger.User]ledger.Users {
 	ids := map[ledger.User]ledger.Users{}
 	for key, askers := range r.wanted.Range {
 		for _, by := range askers.(ledger.Users) {
-			if id := key.(ledger.User); !r.isLogged(id) && !r.isLogged(by) {
+			if id := key.(ledger.User); !r.isLogged(id) && !r.isStopped(by) {
 				ids[by] = append(ids[by], id)
 			}
 		}

@@ -118,13 +118,19 @@ func (s *Set) Find(header string) (*Grant, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil
 	}
-	last := s.last.Load()
-	for _, limited := range [...]bool{false, true} {
-		if g := last.grants[hashOf(strings.TrimSpace(token), limited)]; g != nil && limited == (g.Limits != nil) {
-			return s.unlessRevoked(g), last.err
-		}
+	last, token := s.last.Load(), strings.TrimSpace(token)
+	plain := hashOf(token, false)
+	if g := last.grants[plain]; g != nil && g.Limits == nil {
+		return s.unlessRevoked(g), last.err
 	}
-	return nil, last.err
+	g := last.grants[hashOf(token, true)]
+	if g == nil || g.Limits == nil {
+		return nil, last.err
+	}
+	if s.Revoked != nil {
+		s.Revoked.aliases.LoadOrStore(g.ID(), ledger.User(plain[:]))
+	}
+	return s.unlessRevoked(g), last.err
 }
 
 // ByHash returns the grant of the token with a hash, or nil.

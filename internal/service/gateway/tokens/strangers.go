@@ -7,7 +7,7 @@ import (
 )
 
 // MaxStrangers bounds the revoked tokens that the file does not name. Anyone can make up their IDs, so without it a stolen token
-// could fill the log's list. It leaves room even if a thief reaches fifteen gateways during one stall.
+// could fill the log's list.
 const MaxStrangers = ledger.FirstRevocations / 16
 
 // Want is Revoked.Want for a caller's request. It does nothing, and returns false, for a stranger beyond MaxStrangers.
@@ -19,6 +19,11 @@ func (s *Set) Want(id, by ledger.User) bool {
 	}
 	s.Revoked.Want(id, by)
 	return true
+}
+
+// IsStranger reports whether neither the file nor the log names a token.
+func (s *Set) IsStranger(id ledger.User) bool {
+	return !s.last.Load().ids[id] && !s.Revoked.isLogged(id)
 }
 
 func (s *Set) strangers() int {

@@ -8,6 +8,10 @@
 //
 //	# revoked checkout 9f86d081884c
 //
+// A token that takes a revoked one's name gets a comment too. If its line were deleted, a revocation would otherwise pass for a repeat.
+//
+//	# reused checkout 60303ae22b99
+//
 // The token itself is shown once, when it is made, and is stored nowhere. It is 130 random bits, so a fast
 // hash protects it as well as a slow one would.
 package tokens
@@ -123,21 +127,31 @@ func Parse(text string) ([]Grant, error) {
 	return grants, nil
 }
 
-const revokedPrefix = "# revoked "
+const revokedPrefix, reusedPrefix = "# revoked ", "# reused "
 
 // revokedIn returns the IDs in a token file's comments on revoked tokens, by name.
 func revokedIn(text string) map[string][]ledger.User {
 	revoked := map[string][]ledger.User{}
 	for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
-		rest, marked := strings.CutPrefix(strings.TrimSpace(line), revokedPrefix)
-		if words := wordsOf(rest); marked && len(words) == 2 {
-			if id, err := ledger.ParseUser(words[1]); err == nil {
-				revoked[words[0]] = append(revoked[words[0]], id)
-			}
+		if name, id, found := parseNote(line, revokedPrefix); found {
+			revoked[name] = append(revoked[name], id)
 		}
 	}
 	return revoked
 }
+
+// parseNote reads a comment that has a token's name and ID.
+func parseNote(line, prefix string) (name string, id ledger.User, found bool) {
+	rest, marked := strings.CutPrefix(strings.TrimSpace(line), prefix)
+	words := wordsOf(rest)
+	if !marked || len(words) != 2 {
+		return "", id, false
+	}
+	id, err := ledger.ParseUser(words[1])
+	return words[0], id, err == nil
+}
+
+func note(prefix, name string, id ledger.User) string { return prefix + name + " " + id.String() }
 
 // wordsOf ends a line at its first zero byte, which is what a crash leaves of text that was being appended.
 func wordsOf(line string) []string {
