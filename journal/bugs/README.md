@@ -419,3 +419,17 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [859: after a key was replaced, a paid return stayed pending](bug-859-a-paid-return-stayed-pending-after-a-lost-key.md)
 - [862: after a rotation, a standby refused reports that it had](bug-862-a-standby-refused-reports-that-it-had.md)
 - [897: a TxId that e0575b3 paid with space around it could be used once more](bug-897-an-old-padded-txid-could-be-used-again.md)
+- [241: a cursor that 537f0ad took over without a mark had passed over events](bug-241-an-unmarked-cursor-begins-again.md)
+- [827: `pay` and TypeScript said `forgotten` of a payment that was then made](bug-827-a-refused-connection-passed-for-a-stopped-gateway.md)
+- [828: a balance was from before the position that `/v1/catch-up` had given](bug-828-a-read-went-back-after-catch-up.md)
+- [842: a revocation was confirmed, and the token went on paying](bug-842-a-confirmed-revocation-left-the-token-working.md)
+- [843: a standby ignored a revocation in a stall](bug-843-a-standby-ignored-a-revocation.md)
+- [844: a revocation that was dropped left an honest token unable to pay](bug-844-a-dropped-revocation-stopped-an-honest-token.md)
+- [850: a gateway with `--forward` panicked when it should take over](bug-850-a-forwarder-panicked.md)
+- [851: a gateway with `--forward` paid nothing while it could not reach one validator](bug-851-a-forwarder-waited-for-one-validator.md)
+- [855: streams of events stayed with a frozen gateway for 45 s](bug-855-events-stayed-with-a-frozen-gateway.md)
+- [856: a cut took 10 s to show](bug-856-a-cut-took-ten-seconds-to-show.md)
+- [861: a limited token could not answer a hold while its gateway learnt, and sharing a request changed a call's outcome](bug-861-learning-and-sharing-changed-outcomes.md)
+- [864: a revocation hung on a stalled disk](bug-864-a-revocation-hung-on-a-stalled-disk.md)
+- [869: an aborted call in TypeScript threw neither `Refusal` nor `InDoubt`](bug-869-an-aborted-call-threw-another-error.md)
+- [896: eight gateways in one stall could use up a new key's room to revoke](bug-896-gateways-in-a-stall-used-up-the-room-to-revoke.md)

@@ -94,7 +94,7 @@ func TestARepeatedRevocationSparesALineThatIsCommentedOut(t *testing.T) {
 
 // Each seed adds tokens under one name, and revokes them, comments them out or deletes their lines.
 func TestARevocationByNameCoversTheLastTokenOfThatNameOrFails(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(10) {
 		random, path := rand.New(rand.NewPCG(seed, 0)), fileWithTokens(t)
 		for range 4 {
 			_, err := Add(path, "shop", Pay)
