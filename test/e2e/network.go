@@ -252,7 +252,7 @@ func (n *Network) EraseTrails() {
 		if err := stamp.Adopt(v.DataDir, v.ID); err != nil {
 			n.t.Fatal(err)
 		}
-		if err := os.RemoveAll(n.trail(v.ID)); err != nil {
+		if err := stamp.Erase(n.trail(v.ID)); err != nil {
 			n.t.Fatal(err)
 		}
 	}

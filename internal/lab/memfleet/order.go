@@ -2,6 +2,7 @@ package memfleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -19,28 +20,38 @@ func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) proof.Trust {
 		v.Stop()
 	}
 	for _, v := range f.Validators {
-		setup, err := v.setup()
-		f.must(err)
-		_, err = node.MarkRestored(setup, f.logger(v.Log))
-		f.must(err)
+		v.MarkRestored()
 		v.Start()
 	}
 	time.Sleep(5 * time.Second) // they pass the newest blocks to each other
-	var plan node.Plan
-	f.must(f.Validators[0].Get("/plan", &plan))
-	trust, err := proof.TrustGenesis(ledger.NewRoster(f.Genesis)).With(keys.BLS, &proof.Anchor{Amendments: plan.Amendments}, time.Now())
-	f.must(err)
-	trust.Roster = f.approved(trust.Roster, founding.Changes{Restart: plan.Last, Suspend: suspend})
-	f.enacted = trust.Roster
-	trust.Since, trust.AsOf = proof.Mark{Height: plan.Last.Height, Position: plan.Last.Position, Header: plan.Last.Header}, time.Now()
+	order := f.Order(f.Validators[0], founding.Changes{Suspend: suspend})
 	for _, v := range f.Validators {
-		v.Stop()
-		setup, err := v.setup()
-		f.must(err)
-		v.order = &node.Order{Trust: trust, Begun: setup.OrderMark(f.Dir.ValidatorConfig(v.ID), trust.Roster.Hash)}
+		v.Give(order)
 		v.Start()
 	}
 	return trust
+}
+
+// Order returns a restart order that keeps all the blocks of a validator, which must be running.
+func (f *Fleet) Order(by *Validator, changes founding.Changes) proof.Trust {
+	var plan node.Plan
+	f.must(by.Get("/plan", &plan))
+	anchor := &proof.Anchor{Amendments: slices.Concat(plan.Amendments, plan.Pending, plan.Later)}
+	trust, err := proof.TrustGenesis(ledger.NewRoster(f.Genesis)).With(keys.BLS, anchor, time.Now())
+	f.must(err)
+	changes.Restart = plan.Last
+	trust.Roster = f.approved(trust.Roster, changes)
+	f.enacted = trust.Roster
+	trust.Since, trust.AsOf = proof.Mark{Height: plan.Last.Height, Position: plan.Last.Position, Header: plan.Last.Header}, time.Now()
+	return trust
+}
+
+// Give stops the validator, and gives every later start an order, as --restart does.
+func (v *Validator) Give(order proof.Trust) {
+	v.Stop()
+	setup, err := v.setup()
+	v.fleet.must(err)
+	v.order = &node.Order{Trust: order, Begun: setup.OrderMark(v.fleet.Dir.ValidatorConfig(v.ID), order.Roster.Hash)}
 }
 
 // Amendment returns one that all founding operators have approved. It follows those that earlier calls have returned.

@@ -63,7 +63,7 @@ func (n Node) Resolve() (*Setup, error) {
 		return nil, err
 	}
 	s := &Setup{Node: n, Founding: ledger.NewRoster(genesis)}
-	s.RosterFile = cmp.Or(n.RosterFile, RosterFileOf(n.Key))
+	s.RosterFile = cmp.Or(n.RosterFile, s.FormerRosterFile(), RosterFileOf(n.Key))
 	if s.Secrets, err = LoadKey(n.Key, Validator); err != nil {
 		return nil, err
 	}

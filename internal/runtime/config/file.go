@@ -32,7 +32,7 @@ func (n *Node) settings() []setting {
 		{"genesis", &n.Genesis, "The genesis file. Relative paths start at this file's folder."},
 		{"key", &n.Key, "The validator's key file, which only its owner may read, or its group too if root owns it."},
 		{"data_dir", &n.DataDir, "Where the journal, log and checkpoints go. It holds no keys."},
-		{"roster_file", &n.RosterFile, "Where it renews its anchor, to find and trust its peers again if data_dir is lost. Default: the key's path and \".roster\"."},
+		{"roster_file", &n.RosterFile, "Where it renews its anchor, to find and trust its peers again if data_dir is lost. Default: what the last start had, or the key's path and \".roster\"."},
 		{"listen", &n.Listen, "The address for validators, processors and auditors. Default: the one in genesis."},
 		// The status port is what probes, metrics and the console read; the gain was not measured. It is off since it asks for no
 		// credential, and whoever reaches it can blind its metrics. Turn it on for every validator that you watch, on a private

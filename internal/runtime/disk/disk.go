@@ -61,6 +61,12 @@ func Unreadable(err error) bool {
 	return !slices.ContainsFunc(others, func(other error) bool { return errors.Is(err, other) })
 }
 
+// Unreachable reports whether a file's name or inode cannot be read, so that it can be neither replaced nor deleted.
+func Unreachable(system FS, path string) bool {
+	_, err := system.Stat(path)
+	return Unreadable(err) && !errors.Is(err, fs.ErrNotExist)
+}
+
 // OS is the operating system's file system.
 var OS FS = osFS{}
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
@@ -16,7 +15,8 @@ import (
 // Import fills the holes of a stopped validator's log, and extends it. It supplies the State, the Trust and the Scheme.
 func Import(ctx context.Context, setup *config.Setup, log *slog.Logger, from store.Import) (_ store.Imported, err error) {
 	n := &node{setup: setup, log: log}
-	if n.store, err = store.Open(setup.DataDir, store.Options{Owner: &setup.ID, Log: log, SegmentBytes: int64(setup.SegmentKiB) << 10}); err != nil {
+	state, err := n.openFolder(store.Options{}, "")
+	if err != nil {
 		return store.Imported{}, err
 	}
 	defer func() {
@@ -24,19 +24,8 @@ func Import(ctx context.Context, setup *config.Setup, log *slog.Logger, from sto
 			err = closing
 		}
 	}()
-	// Loading begins a new segment, after which a start could no longer tell an old copy by its last.
-	if err := n.judgeFolder(); err != nil {
-		return store.Imported{}, fmt.Errorf("finding out whether %s is an old copy: %w", setup.DataDir, err)
-	}
-	state, _, err := n.store.Load(setup.Founding, keys.BLS)
-	if err != nil {
-		return store.Imported{}, fmt.Errorf("loading %s: %w", setup.DataDir, err)
-	}
 	if from.Trust, err = n.importTrust(state); err != nil {
 		return store.Imported{}, err
-	}
-	if err := n.stamps.Loaded(); err != nil {
-		return store.Imported{}, fmt.Errorf("stamping %s: %w", setup.DataDir, err)
 	}
 	from.State, from.Scheme = state, keys.BLS
 	done, err := n.store.Import(ctx, from)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -10,7 +11,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -43,16 +46,15 @@ func (n *node) withOrder(trust proof.Trust, state *chain.State) (proof.Trust, er
 	if err != nil || !joined.Roster.DescendsFrom(state.Books().Pending) && !state.Books().Pending.DescendsFrom(given.Trust.Roster) {
 		return trust, fmt.Errorf("this validator knows amendments that the restart order does not follow; %s", remedy)
 	}
-	if n.store.Height() == 0 {
-		return joined, nil
-	}
-	last, err := n.store.Block(n.store.Height())
+	last, err := n.lastHeader()
 	if err != nil {
 		return trust, fmt.Errorf("the last block cannot be compared with the restart order: %w", err)
+	} else if last == nil {
+		return joined, nil
 	}
-	if order, found := last.Header.GivenUp(joined.Roster); found {
+	if order, found := last.GivenUp(joined.Roster); found {
 		return trust, fmt.Errorf("this validator has come to position %d, at height %d, and the restart order gives up all after position %d, "+
-			"at height %d; %s, or start it without --restart once the log has gone on", last.Header.Position, last.Header.Height,
+			"at height %d; %s, or start it without --restart once the log has gone on", last.Position, last.Height,
 			order.Position, order.Height, remedy)
 	}
 	return joined, nil
@@ -68,7 +70,7 @@ func (n *node) takeOrders(trust proof.Trust, state *chain.State) error {
 	}
 	given := n.options.Order
 	if given != nil {
-		if err := anchors.Write(n.ownAnchor(), trust); err != nil {
+		if err := n.noteOrder(trust); err != nil {
 			return err
 		}
 	}
@@ -95,10 +97,9 @@ func (n *node) markOrder() {
 // begin lets the validator vote under an order, if it cannot have done so on another disk.
 func (n *node) begin(order *Order) error {
 	switch mark, err := order.Begun.Find(); {
-	case err != nil:
-		return fmt.Errorf("finding out whether this validator has voted under the restart order: %w", err)
-	case mark != "" && n.store.Live().Floor == nil:
-		n.log.Warn("this validator may have forgotten a vote under the restart order, so it will vote once others have sealed without it", "mark", mark)
+	case (mark != "" || err != nil || n.staleOrder) && n.store.Live().Floor == nil:
+		n.log.Warn("this validator may have forgotten a vote under the restart order, so it will vote once others have sealed without it",
+			"mark", mark, "error", err, "action", `if the log stays stopped, see "If a validator does not begin the order" in the operators' guide`)
 		return nil
 	case n.store.Live().Floor == nil:
 		if err := errors.Join(n.store.Append(new(wal.Floor)), n.store.Sync()); err != nil {
@@ -119,19 +120,36 @@ func (n *node) obey(order *chain.Restarted) error {
 	if err := checkTrust(n.feed.latest().trust, time.Now()); err != nil { // the seal may be a thief's
 		return err
 	}
-	if order.GivenUp {
-		n.log.Warn("operators have given up blocks that this validator holds, so its log moves to a folder given-up-N in data_dir",
-			"height", n.feed.latest().height, "action", "keep that folder until the scheme has settled the lost payments")
-		if err := n.store.GiveUp(); err != nil {
-			return err
-		}
+	if err := n.giveUp(order.Trust.Roster); err != nil {
+		return err
 	}
 	n.log.Info("starting again", "reason", order)
 	if order.Trust.AsOf.IsZero() { // it has the order already
 		return errReload
 	}
-	if err := anchors.Write(n.ownAnchor(), order.Trust); err != nil {
+	return cmp.Or(n.noteOrder(order.Trust), errReload)
+}
+
+// giveUp has the next start put aside whatever a roster's orders have given up.
+func (n *node) giveUp(roster *ledger.Roster) error {
+	last, err := n.lastHeader()
+	if err != nil || last == nil {
 		return err
 	}
-	return errReload
+	if _, found := last.GivenUp(roster); !found {
+		return nil
+	}
+	kept := n.keptBy(roster, last)
+	n.log.Warn("operators have given up blocks that this validator holds, so those move to a folder given-up-N in data_dir",
+		"height", last.Height, "kept", kept, "action", "keep that folder until the scheme has settled the lost payments, and every validator is complete")
+	return n.store.GiveUp(kept)
+}
+
+// noteOrder falls back on roster_file if the validator's own anchor cannot be replaced.
+func (n *node) noteOrder(trust proof.Trust) error {
+	err := anchors.Write(n.ownAnchor(), trust)
+	if err != nil && disk.Unreachable(disk.OS, n.ownAnchor()) {
+		return anchors.Renew(n.setup.RosterFile, trust)
+	}
+	return err
 }

@@ -7,7 +7,11 @@ import (
 
 // Journal is what a start has found of the write-ahead log.
 type Journal struct {
-	End Reach
+	// Forgetful is set if it has no Floor. It is then judged only by the stamp and by the trail's last run.
+	Forgetful bool
+	// Empty is set if the folder has no block either.
+	Empty bool
+	End   Reach
 	// Newest is the path of its newest segment, or empty while the folder has no block.
 	Newest string
 	// Labelled is false if a program that makes no stamps wrote that segment.
@@ -45,6 +49,8 @@ func (k *Keeper) foreign(j Journal) (string, error) {
 		return "it is a copy, since its files are younger than what they hold", nil
 	case !j.Labelled && (segment.movedInto(directory, j.Skew) || directory.movedInto(folder, j.Skew)):
 		return "its write-ahead log was moved into place, and does not say whose it is", nil
+	case j.Labelled && len(k.found) == 0 && !k.trailed:
+		return "it has no stamp, and " + k.trail + " is missing", nil
 	}
 	return "", nil
 }

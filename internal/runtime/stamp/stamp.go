@@ -3,7 +3,7 @@
 // Before the first vote of a run, the folder gets a stamp: a file whose name has that run's number, and the file's own inode and
 // time of birth. No copy of the file has the same two. A snapshot of the volume does, so a trail on another disk also says which
 // run voted last, and how far the write-ahead log then reached. The trail is never ahead of what the folder has synced. So
-// neither accuses a folder that has only lost power.
+// neither accuses a folder that has only lost power. The trail is made before the first vote, so one that is missing is a sign too.
 //
 // A folder in which a program that makes no stamps has run last is judged by its files' times, which show a copy or a move.
 package stamp
@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -53,6 +54,11 @@ func stampsIn(folder string) (found []stamp, err error) {
 
 // put leaves the folder with one stamp, which is durable.
 func put(folder string, validator ledger.ValidatorID, run uint64) error {
+	return putAs(folder, validator, run, identityOf)
+}
+
+// putAs is put with another source of the stamp's identity. An old stamp that cannot be reached stays.
+func putAs(folder string, validator ledger.ValidatorID, run uint64, identify func(path string) (identity, error)) error {
 	old, err := stampsIn(folder)
 	if err != nil {
 		return err
@@ -62,15 +68,15 @@ func put(folder string, validator ledger.ValidatorID, run uint64) error {
 	if err := durable.WriteFile(draft, []byte(text), 0o644); err != nil {
 		return err
 	}
-	if s.identity, err = identityOf(draft); err != nil {
+	if s.identity, err = identify(draft); err != nil {
 		return err
 	}
 	if err := durable.Rename(draft, filepath.Join(folder, s.name())); err != nil {
 		return err
 	}
 	for _, o := range old {
-		if o != s {
-			err = errors.Join(err, os.Remove(filepath.Join(folder, o.name())))
+		if path := filepath.Join(folder, o.name()); o != s && !disk.Unreachable(disk.OS, path) {
+			err = errors.Join(err, os.Remove(path))
 		}
 	}
 	return errors.Join(err, durable.SyncDir(folder))

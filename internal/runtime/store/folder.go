@@ -28,7 +28,7 @@ const draftSuffix = ".draft"
 
 // folder is a directory whose own name is durable.
 type folder struct {
-	fs     disk.FS
+	fs     *spares
 	path   string
 	opened *sync.Map // the paths that openDurable has dealt with, in the whole store
 }
@@ -38,7 +38,7 @@ func (f folder) at(path string) folder { return folder{f.fs, path, f.opened} }
 
 func (f folder) make() error {
 	parent := f.at(filepath.Dir(f.path))
-	if _, err := f.fs.Stat(f.path); err == nil {
+	if _, err := f.fs.FS.Stat(f.path); err == nil {
 		_ = parent.sync() // in case its maker died first; the parent need not be ours to read
 		return nil
 	}
@@ -88,12 +88,6 @@ func (f folder) remove(name string) error {
 		return err
 	}
 	return nil
-}
-
-// unreachable reports whether a file's name or inode cannot be read, so that it cannot be deleted either.
-func (f folder) unreachable(name string) bool {
-	_, err := f.fs.Stat(f.join(name))
-	return disk.Unreadable(err) && !errors.Is(err, fs.ErrNotExist)
 }
 
 // uncache drops a file from the page cache.

@@ -66,7 +66,9 @@ func (s *holdings) ownHashes() hashtree.Source {
 func (s *scrubber) scrubHashes() error {
 	end := time.Now().Add(scrubRetry)
 	goOn := func(hashtree.Node) bool { return time.Now().Before(end) && s.restScrub() }
-	return s.fail(s.tree.mend(s.tree.openings(func(hashtree.Node) bool { return true }), goOn, s.ownHashes()))
+	former := s.tree.former()
+	defer former.close()
+	return s.fail(s.tree.mend(s.tree.openings(func(hashtree.Node) bool { return true }), goOn, former.children, s.ownHashes()))
 }
 
 // saveHashes makes sure of the hashes of blocks that are about to be deleted.

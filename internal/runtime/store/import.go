@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/hashtree"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -103,7 +103,7 @@ type importer struct {
 // inspect learns another folder's blocks, shares and hashes. It takes no lock, and changes nothing there.
 func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err error) {
 	root := folder{s.tree.dir.fs, path, new(sync.Map)}
-	if _, err := root.fs.Stat(root.join("log")); err != nil {
+	if _, err := root.fs.FS.Stat(root.join("log")); err != nil {
 		return nil, fmt.Errorf("it is not a validator's data_dir: %w", err)
 	}
 	other := newStore(Options{})
@@ -121,7 +121,7 @@ func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err err
 	}
 	if file, err := root.fs.Open(root.join(treeName)); err == nil {
 		other.tree.file = file
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if !disk.Unreadable(err) {
 		return nil, err
 	}
 	return other, nil

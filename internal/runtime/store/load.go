@@ -31,8 +31,11 @@ func (s *Store) Load(founding *ledger.Roster, scheme keys.Scheme) (*chain.State,
 	}
 	state, unread := s.firstState(founding, scheme)
 	s.profiles.setBooks(state.Books())
-	if err := s.replay(state); err != nil {
-		return nil, wal.Live{}, err
+	// A cut that has taken the checkpoints follows a seal under the order. So peers have one, which is quicker than the whole log.
+	if !s.cutBack || state.Height() > 0 {
+		if err := s.replay(state); err != nil {
+			return nil, wal.Live{}, err
+		}
 	}
 	if err := s.Err(); err != nil {
 		return nil, wal.Live{}, err

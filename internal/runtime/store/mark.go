@@ -48,12 +48,20 @@ func (m *mark) set(n uint64) error {
 	if n == m.value.Load() {
 		return nil
 	}
+	return m.replace(n)
+}
+
+// replace is set for a file that may not say what the mark does.
+func (m *mark) replace(n uint64) error {
 	if err := m.dir.save(m.name, codeNumber(&n)); err != nil {
 		return err
 	}
 	m.value.Store(n)
 	return nil
 }
+
+// doubtful reports whether the start found a file that gave no number.
+func (m *mark) doubtful() bool { return m.damaged || m.unread != nil }
 
 // setUnlessUnread leaves a file that could not be read to say otherwise at a later start.
 func (m *mark) setUnlessUnread(n uint64) error {

@@ -16,6 +16,11 @@ func (f folder) open(name string) (disk.File, error) { return f.openDurable(name
 // edit opens a file for writing, and makes it if need be.
 func (f folder) edit(name string) (disk.File, error) { return f.openDurable(name, f.fs.Edit) }
 
+// editOrSpare is edit, but begins another file if that one is there and cannot be opened.
+func (f folder) editOrSpare(name string) (disk.File, error) {
+	return f.openDurable(name, f.fs.editOrSpare)
+}
+
 // openDurable syncs a file and drops it from the page cache, the first time that this store opens it.
 func (f folder) openDurable(name string, open func(string) (disk.File, error)) (disk.File, error) {
 	path := f.join(name)

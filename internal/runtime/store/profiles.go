@@ -37,9 +37,8 @@ const (
 	cellBytes = 2 + ledger.MaxProfile
 	pageBytes = ledger.ProfilePage * cellBytes
 	// indexEvery is how much of a backfill a crash can lose.
-	indexEvery  = 256 << 20
-	pagesName   = "index"
-	spareSuffix = ".spare"
+	indexEvery = 256 << 20
+	pagesName  = "index"
 )
 
 // pageSum describes the first cells of a page. The rest count as empty.
@@ -52,8 +51,6 @@ type pageSum struct {
 type profiles struct {
 	dir folder
 	log *slog.Logger
-	// names has the files of books, and their spares.
-	names sync.Map
 	// unsettled counts the fetched pages that a crash would forget.
 	unsettled atomic.Int64
 
@@ -107,9 +104,6 @@ func openProfiles(root folder, log *slog.Logger) (*profiles, error) {
 		pages: map[wire.PageID]pageSum{}, books: new(ledger.Books), damaged: map[wire.PageID]bool{}, unread: map[wire.PageID]bool{},
 		unsummed: map[wire.PageID]bool{},
 	}
-	for _, name := range names {
-		p.names.Store(name, true)
-	}
 	var lines []pageLine
 	if err := dir.load(pagesName, codePages(&lines)); format.Refusal(err) != nil {
 		return nil, err
@@ -141,21 +135,20 @@ func (p *profiles) reindex(names []string) error {
 // measure notes that every page of the unmeasured files must be summed. A file whose length cannot be had stays unmeasured.
 func (p *profiles) measure() (failure error) {
 	p.unmeasured = slices.DeleteFunc(p.unmeasured, func(name string) bool {
-		book, err := strconv.ParseUint(strings.TrimSuffix(name, spareSuffix), 10, 16)
+		book, err := strconv.ParseUint(name, 10, 16)
 		if err != nil {
 			return true
 		}
-		info, err := p.dir.fs.Stat(p.dir.join(name))
-		if err != nil {
-			failure = errors.Join(failure, err)
-			return errors.Is(err, fs.ErrNotExist)
-		}
+		size, err := p.dir.fs.longest(p.dir.join(name))
+		failure = errors.Join(failure, err)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for number := int64(0); number*pageBytes < info.Size(); number++ {
-			p.unsummed[wire.PageID{Book: uint16(book), Number: uint32(number)}] = true
+		for number := int64(0); number*pageBytes < size; number++ {
+			if id := (wire.PageID{Book: uint16(book), Number: uint32(number)}); err == nil || p.pages[id].cells == 0 {
+				p.unsummed[id] = true
+			}
 		}
-		return true
+		return err == nil
 	})
 	return failure
 }
@@ -186,15 +179,15 @@ func (p *profiles) setBooks(books *ledger.Books) {
 
 // read returns a page's first cells.
 func (p *profiles) read(id wire.PageID, cells uint16) ([]byte, error) {
-	name, spare := p.fileOf(id.Book)
-	data, err := p.readFile(name, id, cells)
-	if err != nil || !spare {
+	name := strconv.Itoa(int(id.Book))
+	data, err := p.readFile(id, cells, func() (disk.File, error) { return p.dir.open(name) })
+	if current, _ := p.dir.fs.current(p.dir.join(name)); err != nil || !strings.HasSuffix(current, spareSuffix) {
 		return data, err
 	}
 	if sum, _ := p.sum(id); sum.cells == cells && sum.checksum == checksum(data) {
 		return data, nil
 	}
-	first, err := p.readFile(strings.TrimSuffix(name, spareSuffix), id, cells)
+	first, err := p.readFile(id, cells, func() (disk.File, error) { return p.dir.fs.openFormer(p.dir.join(name)) })
 	for at := 0; at < len(first); at += cellBytes {
 		if binary.BigEndian.Uint16(data[at:]) == 0 {
 			copy(data[at:at+cellBytes], first[at:])
@@ -203,18 +196,9 @@ func (p *profiles) read(id wire.PageID, cells uint16) ([]byte, error) {
 	return data, err
 }
 
-// fileOf returns the name of the file that takes a book's writes.
-func (p *profiles) fileOf(book uint16) (name string, spare bool) {
-	name = strconv.Itoa(int(book))
-	if _, spare = p.names.Load(name + spareSuffix); spare {
-		name += spareSuffix
-	}
-	return name, spare
-}
-
-func (p *profiles) readFile(name string, id wire.PageID, cells uint16) ([]byte, error) {
+func (p *profiles) readFile(id wire.PageID, cells uint16, open func() (disk.File, error)) ([]byte, error) {
 	data := make([]byte, int(cells)*cellBytes)
-	file, err := p.dir.open(name)
+	file, err := open()
 	if errors.Is(err, fs.ErrNotExist) {
 		return data, nil
 	} else if disk.Unreadable(err) {
@@ -274,17 +258,10 @@ func (p *profiles) setUnsummed(id wire.PageID, unsummed bool) {
 // edit returns a book's file, which the next sync will cover.
 func (p *profiles) edit(book uint16) (disk.File, error) {
 	if p.files[book] == nil {
-		name, spare := p.fileOf(book)
-		file, err := p.dir.edit(name)
-		if _, existed := p.names.Load(name); existed && !spare && disk.Unreadable(err) {
-			p.log.Warn("a file of profiles cannot be opened; it is kept, and another takes its place", "book", book, "error", err)
-			name += spareSuffix
-			file, err = p.dir.edit(name)
-		}
+		file, err := p.dir.editOrSpare(strconv.Itoa(int(book)))
 		if err != nil {
 			return nil, err
 		}
-		p.names.Store(name, true)
 		p.files[book] = file
 	}
 	p.dirty[book] = true
@@ -358,6 +335,22 @@ func (p *profiles) extend(id wire.PageID, o *opened, sealed []canon.Hash) error 
 		from, data = o.first, data[int(o.first-from)*cellBytes:]
 	}
 	return p.write(id, from, data)
+}
+
+// trim empties the cells of accounts that the books do not have. Blocks that were given up had opened those.
+func (p *profiles) trim(books *ledger.Books) (err error) {
+	p.cells.Lock()
+	for _, id := range p.indexed() {
+		opened := 0
+		if int(id.Book) < len(books.Books) {
+			opened = max(int(books.Books[id.Book].Accounts)-int(id.First()), 0)
+		}
+		if sum, _ := p.sum(id); int(sum.cells) > opened {
+			err = cmp.Or(err, p.write(id, uint16(opened), make([]byte, (int(sum.cells)-opened)*cellBytes)), p.resum(id, uint16(opened)))
+		}
+	}
+	p.cells.Unlock()
+	return cmp.Or(err, p.settle())
 }
 
 func (p *profiles) pace() error {

@@ -58,7 +58,7 @@ func TestPowerLossAtEveryWriteOfGivingUpALog(t *testing.T) {
 	var found []crash
 	disk := crashes(fs, 1, new(progress), func(c crash) { found = append(found, c) })
 	store := s.start(t, disk)
-	must(t, errors.Join(store.GiveUp(), store.Close()))
+	must(t, errors.Join(store.GiveUp(0), store.Close()))
 	must(t, s.start(t, disk).Close())
 	outcomes := map[bool]int{}
 	for i, c := range append(found, crash{fs: fs}) {

@@ -80,7 +80,7 @@ func TestNoStartHidesADamagedBlock(t *testing.T) {
 				fs := s.written(t)
 				path, span := s.oldSegment(t, fs)
 				var entries []entry
-				must(t, folder{fs: options(fs).FS}.load(path+indexSuffix, new(summary), codeEntries(&entries)))
+				must(t, folderOn(fs, "").load(path+indexSuffix, new(summary), codeEntries(&entries)))
 				writeFile(t, fs, path, damage(readFile(t, fs, path), entries[len(entries)-1].at))
 				for starts := 2; starts > 0; starts-- {
 					began, store := time.Now(), s.start(t, fs)

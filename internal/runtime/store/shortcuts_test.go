@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,12 +101,12 @@ func TestACheckpointIsCompletedWithoutReadingWhatWasJustWritten(t *testing.T) {
 	fs, network, reads := vfs.NewMem(), told().network, 0
 	must(t, fs.MkdirAll(fs.PathJoin(dir, "checkpoints"), 0o700))
 	open := func() *checkpoints {
-		c, err := openCheckpoints(folder{options(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		c, err := openCheckpoints(folderOn(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt {
 				reads++
 			}
 			return nil
-		}))).FS, dir, new(sync.Map)})
+		})), dir))
 		must(t, err)
 		return c
 	}
@@ -161,7 +160,7 @@ const groupBalances, widestPacked = 64, 57
 func TestACheckpointThatIsCutWhileItIsWrittenIsNotCompleted(t *testing.T) {
 	root, network := t.TempDir(), told().network
 	must(t, os.Mkdir(filepath.Join(root, "checkpoints"), 0o700))
-	c, err := openCheckpoints(folder{options(vfs.Default).FS, root, new(sync.Map)})
+	c, err := openCheckpoints(folderOn(vfs.Default, root))
 	must(t, err)
 	defer c.close()
 	for index := range 3 {
@@ -181,7 +180,7 @@ func TestACheckpointThatIsCutWithinAChunkIsNotCompleted(t *testing.T) {
 	for cutAfter := range 3 {
 		root, network := t.TempDir(), told().network
 		must(t, os.Mkdir(filepath.Join(root, "checkpoints"), 0o700))
-		c, err := openCheckpoints(folder{options(vfs.Default).FS, root, new(sync.Map)})
+		c, err := openCheckpoints(folderOn(vfs.Default, root))
 		must(t, err)
 		defer c.close()
 		for index := range 3 {

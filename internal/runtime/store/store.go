@@ -6,13 +6,14 @@
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
 //	header-hashes  the tree of all headers' hashes, which outlives their blocks
 //	network       the first bytes of the hash of the genesis under which it was loaded
-//	given-up-N/   all of this, as it was when a restart order gave up its last blocks
+//	given-up-N/   the segments and checkpoints that a restart order has given up, or all of this if it kept no block
 //	order         the first bytes of the restart order that the write-ahead log's votes are under, once there is one
 //	profiles/     one file for each book
 //	pruned        the height below which blocks are gone on purpose, once some are
 //	pruned-fleet  the fleet for which that was safe, unless it is the founding one
 //	safe          the height up to which enough validators have shown their shares
 //	tentative     the first segment of a restoration that has not finished; an empty file has that number in its name
+//	untrimmed     the height to which a restart order has cut the log back, until the profiles have been too
 //	validator     whose folder it is: the validator's ID, plus one
 //	volumes/      coded history: each volume's descriptor, with this validator's share; old ones are bound into tomes
 //
@@ -22,7 +23,7 @@
 // Everything carries a checksum, or is a hash. Damage is never an error of the store as a whole: what is damaged is
 // simply not held, and if it may have been a vote the write-ahead log loses its Floor. A failed read is not
 // damage: nothing is deleted for it, and it is tried again. Nor is what has a sound checksum and does not decode: that
-// stops the store, as package format says. After a failed write nobody knows
+// stops the store, as package format says. A name that cannot be reached gets a spare. After a failed write nobody knows
 // what the disk holds, so the store refuses all further work.
 package store
 
@@ -32,6 +33,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -83,6 +85,7 @@ type Store struct {
 	order   mark
 	network mark
 	loaded  loaded
+	cutBack bool // by this Open
 }
 
 // holdings is what the folder has, and answers all reads. The other parts share it.
@@ -158,16 +161,17 @@ func newStore(options Options) *Store {
 }
 
 func open(path string, options Options) (*Store, error) {
-	root := folder{cmp.Or(options.FS, disk.OS), path, new(sync.Map)}
+	s := newStore(options)
+	root := folder{withSpares(cmp.Or(options.FS, disk.OS), s.log), filepath.Clean(path), new(sync.Map)}
 	err := root.make()
 	if err != nil {
 		return nil, err
 	}
-	s := newStore(options)
 	if s.lock, err = root.fs.Lock(root.join("lock")); err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is another validator using it? %w", path, err)
 	}
-	if s.root, err = root, root.finishGivingUp(); err == nil {
+	s.root = root
+	if s.cutBack, err = finishGivingUp(root, options); err == nil {
 		err = s.read(root)
 	}
 	if err != nil {
@@ -185,8 +189,8 @@ func (s *Store) read(root folder) (err error) {
 	if err := s.protocol.open(root); err != nil {
 		return err
 	}
-	marks := []*mark{&s.order, &s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe, &s.archive}
-	for i, name := range []string{"order", "network", "validator", "pruned", "pruned-fleet", "safe", "archive"} {
+	marks := []*mark{&s.order, &s.network, &s.owner, &s.pruned, &s.prunedFleet, &s.safe, &s.archive, &s.untrimmed}
+	for i, name := range []string{"order", "network", "validator", "pruned", "pruned-fleet", "safe", "archive", untrimmedName} {
 		if err := marks[i].open(root, name); err != nil {
 			return err
 		}

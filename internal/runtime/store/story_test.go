@@ -167,6 +167,10 @@ func describe(live wal.Live) string {
 
 func options(fs vfs.FS) Options { return Options{FS: testdisk.Of(fs), SegmentBytes: 24 << 10} }
 
+func folderOn(fs vfs.FS, path string) folder {
+	return folder{withSpares(testdisk.Of(fs), slog.New(slog.DiscardHandler)), path, new(sync.Map)}
+}
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -33,7 +33,7 @@ func (m *tentativeMark) read(root folder) error {
 	if err := m.open(root, tentativeName); err != nil || len(m.copies) == 0 {
 		return errors.Join(err, m.unread)
 	}
-	if m.damaged || m.unread != nil {
+	if m.doubtful() {
 		m.value.Store(slices.Max(m.copies))
 	}
 	return nil

@@ -268,7 +268,8 @@ func (h *shelf) removeLoose(tome uint64) error {
 		return err
 	}
 	h.ready = folder{}
-	return dir.fs.Remove(dir.path)
+	_ = dir.fs.Remove(dir.path) // it may have a file that cannot be deleted
+	return nil
 }
 
 // loadBound is loadAt for a volume in a tome.

@@ -58,6 +58,15 @@ func (t *tree) children(parent hashtree.Node) (left, right canon.Hash) {
 	return left, right
 }
 
+// former returns the file that a spare has replaced, if it can be read again. It may be the only copy.
+func (t *tree) former() *tree {
+	former := new(tree)
+	if file, err := t.dir.fs.openFormer(t.dir.join(treeName)); err == nil {
+		former.file = file
+	}
+	return former
+}
+
 func (t *tree) write(n hashtree.Node, hash canon.Hash) error {
 	file, _ := t.current()
 	_, err := file.WriteAt(hash[:], int64(n)*int64(nodeBytes))
@@ -95,7 +104,7 @@ func (t *tree) advance(b *proof.Block) error {
 }
 
 func (t *tree) begin() error {
-	file, err := t.dir.fs.Edit(t.dir.join(treeName))
+	file, err := t.dir.fs.editOrSpare(t.dir.join(treeName))
 	if err != nil {
 		return err
 	}

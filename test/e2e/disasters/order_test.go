@@ -1,0 +1,85 @@
+package disasters
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
+)
+
+const four = "--committees=1 --committee-size=4"
+
+func TestAnOrderActsOnceAndLosesOnlyWhatItNames(t *testing.T) { draw(t, 1, 2, four, twoDisasters) }
+
+// Validators 0 and 1 are archives, and the others prune. Validator 0 is out of reach in both disasters, and 1 loses its disk.
+func twoDisasters(d *disaster) {
+	survivor, struck := d.Validators[0], d.Validators[1:]
+	for _, v := range struck[1:] {
+		v.Settings = []string{"retention.archives=0,1", "retention.keep=1s", "segment_kib=16"}
+		v.Start()
+	}
+	for range 2 {
+		d.trade(3 + d.random.IntN(10))
+		d.backUp(struck)
+	}
+	d.trade(1 + d.random.IntN(12))
+	stop(d.Validators)
+	struck[0].Wipe()
+	for i, v := range struck[1:] {
+		d.strike(v, i > 0)
+	}
+	start(struck)
+	d.awaitLevel(struck)
+	order := d.Order(struck[1], founding.Changes{})
+	for _, v := range struck { // these backups end with the order's very header, and are marked or doubted already
+		d.backups[v.ID] = append(d.backups[v.ID], v.BackUp())
+		v.Start()
+	}
+	d.begin(struck, order)
+
+	survivor.Start()
+	d.awaitComplete(d.Validators)
+	d.trade(2)
+	d.Audit(audit.Options{})
+	d.checkProfiles()
+
+	stop(d.Validators)
+	for i, v := range struck {
+		if d.strike(v, i > 0); i == 0 {
+			v.Restore(d.backups[v.ID][2])
+		}
+		v.LoseMachine()
+	}
+	for range 2 {
+		start(struck)
+		time.Sleep(30 * time.Second)
+		if i := slices.IndexFunc(struck, func(v *memfleet.Validator) bool { return status(v).Height > order.Since.Height }); i >= 0 {
+			d.t.Fatalf("validator %d has begun the order again: %+v", struck[i].ID, status(struck[i]))
+		}
+	}
+
+	survivor.Start()
+	d.awaitLevel(d.Validators)
+	d.begin(d.Validators, d.Order(survivor, founding.Changes{}))
+	d.await(d.Validators, "be complete", func(s node.Status) bool { return s.Complete })
+	d.checkProfiles()
+}
+
+// checkProfiles has a new client read the whole log, and the profile of each account that was kept.
+func (d *disaster) checkProfiles() {
+	d.t.Helper()
+	d.withClient(func(ctx context.Context, c *client.Client) {
+		for position, opened := range d.profiles {
+			profile, err := c.Profile(ctx, opened.account)
+			if d.must(err); string(profile) != string(opened.profile) {
+				d.t.Errorf("the account that was opened at position %d has the profile %q, and not %q", position, profile, opened.profile)
+			}
+		}
+	})
+}
