@@ -226,3 +226,28 @@ func TestAnImportStopsAtASecondLogThatIsPruned(t *testing.T) {
 		}
 	}
 }
+
+// An index lists a block until someone has read it.
+func TestAnImportMendsABlockThatHasRotted(t *testing.T) {
+	s := told()
+	whole := s.written(t)
+	for _, path := range list(t, whole, "log") {
+		if path == newestSegment(t, whole) || !strings.HasSuffix(path, walSeries) {
+			continue
+		}
+		var entries []entry
+		must(t, folderOn(whole, "").load(path+indexSuffix, new(summary), codeEntries(&entries)))
+		fs, data := killed(whole), readFile(t, whole, path)
+		data[entries[0].at.offset+entries[0].at.length-1] ^= 1
+		writeFile(t, fs, path, data)
+		donor := Donor{"export", func(height uint64) (*proof.Block, error) {
+			if height > s.height() {
+				return nil, catchup.ErrFuture
+			}
+			return s.blocks[height], nil
+		}}
+		if done, _, err := importInto(t, fs, s.network, Import{Trust: s.network.Trust(), Donors: []Donor{donor}}); err != nil || done.Blocks != 1 {
+			t.Errorf("with block %d damaged, it takes %d: %v", entries[0].height, done.Blocks, err)
+		}
+	}
+}

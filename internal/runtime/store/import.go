@@ -61,13 +61,29 @@ func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
 	if err := im.openFolders(); err != nil {
 		return Imported{}, err
 	}
-	err := im.fillAll(ctx)
+	err := im.readBack(ctx)
+	if err == nil {
+		err = im.fillAll(ctx)
+	}
 	if err == nil {
 		err = im.extend(ctx)
 	}
 	err = cmp.Or(err, s.Flush(), s.fail(s.tree.sync()))
 	im.done.Height, im.done.Missing = s.Height(), catchup.Within(from.Heights, s.Holes())
 	return im.done, err
+}
+
+// readBack turns damage among the heights into holes. Until then only an index says that a block is held.
+func (im *importer) readBack(ctx context.Context) error {
+	stream := logStream{catalog: im.blocks}
+	defer stream.close()
+	for height, g := im.blocks.nextHeld(im.from.Heights.First); g != nil && height <= im.from.Heights.Last; height, g = im.blocks.nextHeld(height + 1) {
+		stream.reach(height)
+		if _, err := im.Block(height); undecided(err) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+	return nil
 }
 
 // fillAll goes over the holes again whenever that has taught it a roster, since damage may have set the state back to before some.

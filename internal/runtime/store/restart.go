@@ -20,12 +20,26 @@ func (s *Store) VoteUnder(roster *ledger.Roster) error {
 	if err := s.fail(s.protocol.raise(roster.Protocol)); err != nil { // an older program would not see the order
 		return err
 	}
-	if err := s.dropVotes(); err != nil {
+	if s.postponeOrder(order) {
+		return nil
+	} else if err := s.dropVotes(); err != nil {
 		return err
 	}
 	s.keeping.Lock()
 	defer s.keeping.Unlock()
 	return s.fail(s.order.replace(order))
+}
+
+// postponeOrder leaves the votes on the disk while their mark cannot be read, since they may be of this order. A new Floor writes the mark.
+func (s *Store) postponeOrder(order uint64) bool {
+	s.wal.mu.Lock()
+	defer s.wal.mu.Unlock()
+	if s.order.unread == nil || s.wal.series != interimSeries {
+		return false
+	}
+	s.order.value.Store(order)
+	s.wal.live.Records = nil
+	return true
 }
 
 func (s *Store) dropVotes() error {

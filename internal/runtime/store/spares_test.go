@@ -136,3 +136,28 @@ func TestAnOrdersMarkThatGivesNoNumberCostsTheVotes(t *testing.T) {
 		t.Error("it trusts votes that may be under any order")
 	}
 }
+
+// A validator votes under an order, and its next start cannot read the mark of that. It may rejoin meanwhile.
+func TestAnOrdersMarkThatCannotBeReadKeepsTheVotesForALaterStart(t *testing.T) {
+	s := told()
+	ordered, vote := s.network.Order(s.network.Roster, &s.blocks[s.height()].Header).Roster, s.records[len(s.records)-1]
+	for _, rejoins := range []bool{false, true} {
+		fs := s.written(t)
+		store := s.start(t, fs)
+		must(t, errors.Join(store.VoteUnder(ordered), store.Append(new(wal.Floor), vote), store.Close()))
+		want := store.Live()
+		store = s.start(t, withBadInodes(fs, dir+"/order"))
+		if must(t, store.VoteUnder(ordered)); store.Live().Floor != nil || len(store.Live().Records) > 0 {
+			t.Error("it trusts votes that may be under any order")
+		}
+		if rejoins {
+			want.Floor, want.Records = &wal.Floor{Height: 99}, nil
+			must(t, store.Append(want.Floor))
+		}
+		must(t, store.Close())
+		store = s.start(t, fs)
+		if must(t, errors.Join(store.VoteUnder(ordered), store.Close())); describe(store.Live()) != describe(want) {
+			t.Errorf("once the fault has passed it has %s, and not %s", describe(store.Live()), describe(want))
+		}
+	}
+}

@@ -82,7 +82,6 @@ type Store struct {
 	prepare func(balances [][]int64)
 	lock    io.Closer
 	root    folder
-	order   mark
 	network mark
 	loaded  loaded
 	cutBack bool // by this Open
@@ -96,6 +95,7 @@ type holdings struct {
 	self         uint64 // the mark of Options.Owner, or zero
 
 	owner       mark
+	order       mark
 	tentative   tentativeMark
 	protocol    protocolMark
 	blocks      *catalog

@@ -15,7 +15,7 @@ import (
 //
 // If that is the newest of the write-ahead log, the validator has no Floor, and casts no vote. Its blocks go to interim
 // segments, so the unread one stays the newest, and still has every vote when a later start can read it. Only a new
-// Floor, after which no old vote can matter, ends the interim. A start that cannot read whose folder it is does the same.
+// Floor, after which no old vote can matter, ends the interim. A start that cannot read whose folder it is, or under which order, does the same.
 
 // rescanShare is how many times longer than a failed scan the wait for the next one is.
 const rescanShare = 50
@@ -96,7 +96,7 @@ func (s *Store) regained(height uint64) bool {
 	s.wal.mu.Lock()
 	interim := s.wal.series == interimSeries
 	s.wal.mu.Unlock()
-	interim = interim && !s.owner.staysUnread()
+	interim = interim && !s.owner.staysUnread() && !s.order.staysUnread()
 	s.blocks.mu.Lock()
 	defer s.blocks.mu.Unlock()
 	return height < s.blocks.heightBack || interim && s.blocks.votesBack

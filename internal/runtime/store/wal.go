@@ -46,15 +46,16 @@ func (s *journal) readWAL() error {
 	}
 	unmarked := s.owner.damaged || s.self != 0 && s.owner.value.Load() == 0
 	overlaid := slices.ContainsFunc(s.blocks.segments, func(g *segment) bool { return g != newest && g.number == newest.number })
-	barred := s.self != 0 && s.protocol.marked >= leastMark                                          // no program that writes no labels can have run here since
-	ownerless := (unmarked || overlaid || barred) && found.label.owner == 0 || s.owner.unread != nil // its Floor may be another validator's
-	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless
+	barred := s.self != 0 && s.protocol.marked >= leastMark                 // no program that writes no labels can have run here since
+	ownerless := (unmarked || overlaid || barred) && found.label.owner == 0 // its Floor may be another validator's
+	unplaced := s.owner.unread != nil || s.order.unread != nil              // or under another order
+	lost := found.suspect || s.blocks.behind || found.unread != nil || ownerless || unplaced
 	if lost {
 		head.live.Apply(new(wal.Lost))
 	}
 	if found.unread != nil {
 		head.series = interimSeries
-	} else if s.owner.unread != nil {
+	} else if unplaced {
 		head.series = interimSeries
 		s.blocks.leaveNewest()
 	} else if lost || found.damaged > 0 {
@@ -120,6 +121,13 @@ func (s *journal) appendRecord(record wal.Record) error {
 	}
 	if err := head.active.flush(); err != nil {
 		return err
+	}
+	if s.order.unread != nil { // the old votes must not pass for this order's
+		if err := s.blocks.disownNewest(); err != nil {
+			return err
+		} else if err := s.order.replace(s.order.value.Load()); err != nil {
+			return err
+		}
 	}
 	head.series = walSeries // votes may follow
 	return s.rotate()
