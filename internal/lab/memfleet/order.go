@@ -29,7 +29,7 @@ func (f *Fleet) RestartLog(suspend ...ledger.ProcessorID) proof.Trust {
 		v.Give(order)
 		v.Start()
 	}
-	return trust
+	return order
 }
 
 // Order returns a restart order that keeps all the blocks of a validator, which must be running.

@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -32,23 +29,8 @@ func TestAValidatorThatHasVotedUnderAnOrderDoesNotBeginItOnAnotherDisk(t *testin
 			must(t, err)
 			must(t, disk.Append(&wal.Sealed{Block: last}))
 			must(t, disk.Close())
-			core := &puppet{effects: make(chan catchup.Effects), received: make(chan delivery, 1)}
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			running := &fixture{t: t, puppet: core, stopped: make(chan error, 1)}
-			go func() {
-				running.stopped <- Run(ctx, &setup, Options{Order: given, Wrap: func(Core, validator.Config) Core { return core }})
-			}()
-			running.do(validator.Effects{Cast: cast})
-			for range cast {
-				await(t, core.received)
-			}
-			stop()
-			must(t, await(t, running.stopped))
-			disk, err = store.Open(setup.DataDir, store.Options{})
-			must(t, err)
-			defer disk.Close()
-			return disk.Live().Floor != nil
+			runPuppet(t, &setup, given, cast...)
+			return hasFloor(t, &setup)
 		}
 		if voted {
 			run(nil, note(0, 0))
