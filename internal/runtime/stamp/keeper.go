@@ -19,7 +19,7 @@ import (
 // syncEvery bounds what a loss of power takes from the trail.
 const syncEvery = 5 * time.Second
 
-// untrailedName is a file in the folder which says that its last start could write no trail, so that none is looked for.
+// untrailedName is a file in the folder which says that there may be no trail, as when its last start could write none.
 const untrailedName = "no-trail"
 
 // Keeper keeps the stamp and the trail of one run of a validator.
@@ -163,18 +163,22 @@ func (k *Keeper) Settle(log *slog.Logger) error {
 		}
 		first = step{run: k.run}
 	}
-	note := filepath.Join(k.folder, untrailedName)
 	if held, err := readTrail(k.trail); err != nil || held != k.last {
 		if err := durable.WriteFile(k.trail, first.line(), 0o644); err != nil {
 			log.Warn(untrailedWarning, "error", err)
-			_ = durable.WriteFile(note, []byte(untrailedWarning+"\n"), 0o644) // without it, the next start only doubts more
+			_ = noteUntrailed(k.folder) // without it, the next start only doubts more
 			return nil
 		}
 	}
 	if !k.untrailed {
 		return nil
 	}
-	return errors.Join(os.Remove(note), durable.SyncDir(k.folder))
+	return errors.Join(os.Remove(filepath.Join(k.folder, untrailedName)), durable.SyncDir(k.folder))
+}
+
+func noteUntrailed(folder string) error {
+	const text = "The next start will not take it amiss if there is no file voted-... beside roster_file.\n"
+	return durable.WriteFile(filepath.Join(folder, untrailedName), []byte(text), 0o644)
 }
 
 const untrailedWarning = "votes cannot be noted outside data_dir, so an older snapshot of it would pass for the present one"

@@ -83,7 +83,7 @@ func putAs(folder string, validator ledger.ValidatorID, run uint64, identify fun
 }
 
 // Adopt makes a copied folder count as the original, and leaves it to the trail to say whether it is old.
-// Only whoever knows that the trail is the true one may call it.
+// Only whoever knows that the trail is the true one, or that there was none, may call it.
 func Adopt(folder string, validator ledger.ValidatorID) error {
 	found, err := stampsIn(folder)
 	if err != nil || len(found) > 1 {
@@ -95,5 +95,5 @@ func Adopt(folder string, validator ledger.ValidatorID) error {
 	if actual, err := identityOf(filepath.Join(folder, s.name())); err != nil || actual.is(s.identity) {
 		return err
 	}
-	return put(folder, s.validator, s.run)
+	return errors.Join(noteUntrailed(folder), put(folder, s.validator, s.run))
 }
