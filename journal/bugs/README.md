@@ -433,3 +433,11 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [864: a revocation hung on a stalled disk](bug-864-a-revocation-hung-on-a-stalled-disk.md)
 - [869: an aborted call in TypeScript threw neither `Refusal` nor `InDoubt`](bug-869-an-aborted-call-threw-another-error.md)
 - [896: eight gateways in one stall could use up a new key's room to revoke](bug-896-gateways-in-a-stall-used-up-the-room-to-revoke.md)
+- [1040: one failed read of the file `order` dropped the votes for good](bug-1040-an-unread-order-mark-cost-the-votes.md)
+- [1043: an import did not see a rotten block, and said that none was lacking](bug-1043-an-import-did-not-see-a-rotten-block.md)
+- [803: an import by hand hid an old snapshot](bug-803-an-import-by-hand-hid-an-old-snapshot.md)
+- [805: a survivor that returned after an order put aside the only copy of kept blocks](bug-805-a-late-survivor-hid-kept-blocks.md)
+- [812: a copied folder was `complete` without reading its tomes](bug-812-a-copy-was-complete-without-its-tomes.md)
+- [813: a `--restart` that was left on sealed a second log](bug-813-a-kept-restart-flag-sealed-a-second-log.md)
+- [852: one bad inode stopped a validator at every start](bug-852-one-bad-inode-stopped-every-start.md)
+- [865: with `--restart` left on, a damaged last block stopped every start](bug-865-a-kept-restart-flag-refused-a-damaged-disk.md)
