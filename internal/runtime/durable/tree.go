@@ -4,13 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-
-	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 )
 
 // SyncTree makes a folder that another program has written last, with all that is in it or that it links to.
-// A file that cannot be reached has nothing to lose.
-func SyncTree(path string) error {
+// It passes over the paths that skip picks.
+func SyncTree(path string, skip func(path string) bool) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
@@ -19,8 +17,8 @@ func SyncTree(path string) error {
 		var entries []os.DirEntry
 		entries, err = os.ReadDir(path)
 		for _, entry := range entries {
-			if inside := filepath.Join(path, entry.Name()); entry.Name() != "lost+found" && !disk.Unreachable(disk.OS, inside) { // the first is root's
-				err = errors.Join(err, SyncTree(inside))
+			if inside := filepath.Join(path, entry.Name()); entry.Name() != "lost+found" && !skip(inside) { // the first is root's
+				err = errors.Join(err, SyncTree(inside, skip))
 			}
 		}
 	}

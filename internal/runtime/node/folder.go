@@ -47,7 +47,8 @@ func (n *node) openFolder(options store.Options, doubt string) (state *chain.Sta
 	}
 	if doubt = cmp.Or(doubt, found); doubt != "" {
 		n.store.Distrust()
-		if err := durable.SyncTree(n.setup.DataDir); err != nil { // the programs that copy files do not
+		unreachable := func(path string) bool { return disk.Unreachable(disk.OS, path) }
+		if err := durable.SyncTree(n.setup.DataDir, unreachable); err != nil { // the programs that copy files do not
 			return nil, fmt.Errorf("syncing the copy: %w", err)
 		}
 	}
