@@ -16,9 +16,10 @@ const (
 	Protocol4 Protocol = 4
 	Protocol5 Protocol = 5
 	Protocol6 Protocol = 6
+	Protocol7 Protocol = 7
 
 	FirstProtocol  = Protocol3
-	LatestProtocol = Protocol6
+	LatestProtocol = Protocol7
 	// FirstPayingProtocol is the first under which clients submit more than amendments. Validators execute all of an earlier one's rules.
 	FirstPayingProtocol = Protocol5
 )
@@ -58,6 +59,8 @@ func (r *Roster) checkProtocol(a *Amendment) error {
 		return fmt.Errorf("operators can join only under protocol %d or later: switch to that first", Protocol4)
 	case len(a.Limits) > 0 && r.Protocol < Protocol6:
 		return fmt.Errorf("limits can be set only under protocol %d or later: switch to that first", Protocol6)
+	case !a.LeftOut.IsZero() && !a.IsOrder():
+		return errors.New("only a restart order leaves anything out")
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -16,28 +17,47 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// lastKept returns the order that would keep all of a validator's log, and the latest roster that it or the anchor beside genesis knows.
-func (f rosterFlags) lastKept(ctx context.Context) (*ledger.Roster, ledger.Restart, error) {
+// order returns what the flags say of a restart order, and the roster that it follows.
+func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*ledger.Roster, *founding.Restart, error) {
+	given, err := byID[ledger.ProcessorID]("opened", c.Opened)
+	if err != nil {
+		return nil, nil, err
+	}
+	order := &founding.Restart{Now: time.Now(), Opened: map[ledger.ProcessorID]uint32{}}
+	for p, counts := range given {
+		count, err := strconv.ParseUint(counts[0], 10, 32)
+		if err != nil || len(counts) > 1 || count > ledger.MaxAccounts {
+			return nil, nil, usagef("--opened takes one number up to %d for processor %d", ledger.MaxAccounts, p)
+		}
+		order.Opened[p] = uint32(count)
+	}
+	roster, last, err := flags.lastKept(ctx)
+	order.Last = last
+	return roster, order, err
+}
+
+// lastKept returns a validator's last header, which is not verified yet, and the latest roster that it or the anchor beside genesis knows.
+func (f rosterFlags) lastKept(ctx context.Context) (*ledger.Roster, *proof.Sealed, error) {
 	genesis, err := config.LoadGenesis(f.Genesis)
 	if err != nil {
-		return nil, ledger.Restart{}, err
+		return nil, nil, err
 	}
 	trust, err := readTrust(genesis, f.Genesis, "")
 	if err != nil {
-		return nil, ledger.Restart{}, err
+		return nil, nil, err
 	}
 	var plan node.Plan
 	if err := node.Get(ctx, f.Status, "/plan", &plan); err != nil {
-		return nil, ledger.Restart{}, err
+		return nil, nil, err
 	}
-	if plan.Last.Height == 0 {
-		return nil, plan.Last, fmt.Errorf("the validator at %s names no last header: it has no block, or its program is too old", f.Status)
+	if plan.LastSeal == nil {
+		return nil, nil, fmt.Errorf("the validator at %s names no last header: it has no block, or its program is too old", f.Status)
 	}
 	trust, err = trust.With(keys.BLS, &proof.Anchor{Amendments: slices.Concat(plan.Amendments, plan.Pending, plan.Later)}, time.Now())
 	if err != nil {
-		return nil, plan.Last, fmt.Errorf("the amendments of %s and those of %s: %w", f.Status, anchors.Beside(f.Genesis), err)
+		return nil, nil, fmt.Errorf("the amendments of %s and those of %s: %w", f.Status, anchors.Beside(f.Genesis), err)
 	}
-	return trust.Roster, plan.Last, nil
+	return trust.Roster, plan.LastSeal, nil
 }
 
 type amendOrderCommand struct {

@@ -162,6 +162,9 @@ func (m *Mirror) Apply(u *proof.Update) error {
 		return fmt.Errorf("%w, at height %d", ErrFork, m.height)
 	}
 	m.height, m.header = u.Header.Height, u.Header.Hash()
+	if m.height > m.booksHeight && u.Tip.Accounts > m.opened {
+		m.leaveOut(u)
+	}
 	change, changeHeld := m.change, m.changeHeld
 	u.EachWithCredits(func(l *ledger.Logged) {
 		l.StoredChanges(change)
@@ -184,6 +187,19 @@ func (m *Mirror) Apply(u *proof.Update) error {
 		}
 	})
 	return nil
+}
+
+// leaveOut closes the accounts that a block has added without opening them. Only a restart order does that, before the block's entries.
+func (m *Mirror) leaveOut(u *proof.Update) {
+	end := u.Tip.Accounts
+	for s := range u.Slots {
+		for _, p := range u.Slots[s].Bundles {
+			end = min(end, p.Result.Accounts)
+		}
+	}
+	for ; m.opened < end; m.opened++ {
+		m.change(ledger.Account{Processor: m.processor, Index: m.opened}, ledger.ClosedBalance)
+	}
 }
 
 func (m *Mirror) embargo(account ledger.Account, embargoed bool) {

@@ -144,6 +144,25 @@ func TestAMirrorEqualsTheValidatorsState(t *testing.T) {
 	}
 }
 
+func TestAMirrorHasTheAccountsThatARestartOrderLeftOut(t *testing.T) {
+	s := newStory()
+	if err := s.State.Obey(s.Network.Order(s.State.Books().Pending, &s.State.Head().Header).Roster); err != nil {
+		t.Fatal(err)
+	}
+	eager := s.Network.Writer(1, s.State.Books().Of(1).Generation+1) // it opens an account in the order's own block
+	s.Seal(eager.Swap, eager.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1), Body: []byte("profile")}))
+	s.Seal(s.next(s.Traffic(2))...)
+	for _, p := range []ledger.ProcessorID{0, 1, ledger.Authority} {
+		m := accounts.FromGenesis(s.Network.Roster, p)
+		for _, block := range s.Blocks {
+			if err := m.Apply(proof.NewProver(block).Update(p, true)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.compare(t, m, p)
+	}
+}
+
 func TestAMirrorRefusesWhatWasNotSealed(t *testing.T) {
 	s := newStory()
 	forged := *s.manifest
