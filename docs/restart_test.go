@@ -40,6 +40,23 @@ func TestTheVectorsOfARestartAreWhatTheCodeWrites(t *testing.T) {
 	})
 }
 
+// A log of protocol 6 is restarted under protocol 7.
+func TestTheVectorsOfADatedRestartAreWhatTheCodeWrites(t *testing.T) {
+	n := testnet.New(testnet.Shape{Accounts: 3, EpochRounds: 8, BLS: true, Protocol: ledger.Protocol6})
+	s := n.Sealer()
+	pay(s)
+	last := s.State.Head().Header.Mark()
+	order := proof.Trust{Since: last, AsOf: testnet.Start, Roster: n.Amended(n.Roster, ledger.Amendment{
+		Protocol: ledger.Protocol7, Restart: ledger.Restart{Height: last.Height, Position: last.Position, Header: last.Header},
+		LeftOut: ledger.LeftOut{Date: ledger.FirstOrderDate + 86_400, Accounts: 2, Exceptions: []ledger.AccountGap{{Processor: 1, Accounts: 7}}},
+	})}
+	if err := s.State.Obey(order.Roster); err != nil {
+		t.Fatal(err)
+	}
+	same(t, "the last position that is left out", order.Roster.Skipped(), 2_172_800_000_000)
+	writeVectors(t, vectorsFolder(t, "restart-7"), map[string]any{"genesis.json": n.Genesis, "order.json": order.Anchor(), "receipt-after.json": pay(s)})
+}
+
 func TestAfterARestartOrderOnlyItsOwnSealsProveAReceipt(t *testing.T) {
 	founding := ledger.NewRoster(must(ledger.ParseGenesis(vector("restart/genesis.json"))))
 	trust := must(proof.TrustGenesis(founding).WithJSON(keys.BLS, vector("restart/order.json"), testnet.Start))

@@ -51,8 +51,8 @@ const (
 	FirstOrderDate = 1_798_761_600
 	// lastOrderDate is a century later. Until then, positions stay below 2^53, which JavaScript counts exactly.
 	lastOrderDate = FirstOrderDate + 100*365*24*3600
-	// No log keeps up these rates from one order to the next.
-	positionsPerSecond, generationsPerSecond = 2_000_000, 64
+	// No log keeps up these rates from one order to the next. The positions that an order leaves out end at a multiple of the first.
+	PositionsPerSecond, generationsPerSecond = 2_000_000, 64
 )
 
 // LeftOut returns that of the roster's last amendment, which is zero unless that is an order with a date.
@@ -76,7 +76,7 @@ func (r *Roster) datedPositions() uint64 {
 	if r.LeftOut().IsZero() {
 		return 0
 	}
-	return uint64(r.LeftOut().Date-r.After(int(r.Order().InForce)).LastOrderDate()) * positionsPerSecond
+	return uint64(r.LeftOut().Date-r.After(int(r.Order().InForce)).LastOrderDate()) * PositionsPerSecond
 }
 
 // checkLeftOut judges a roster that an order is making.

@@ -16,24 +16,17 @@ func (n *Network) Amended(roster *ledger.Roster, a ledger.Amendment) *ledger.Ros
 	return next
 }
 
-// Order returns the trust that a restart order gives, which follows the latest roster and keeps the log up to a header.
-func (n *Network) Order(latest *ledger.Roster, last *proof.Header) proof.Trust {
-	return n.OrderUnder(ledger.LatestProtocol, latest, last)
-}
-
-// LeftOutAccounts is how many closed accounts such an order gives each book.
+// LeftOutAccounts is how many closed accounts an Order gives each book.
 const LeftOutAccounts = 5
 
-// OrderUnder is Order for a protocol.
-func (n *Network) OrderUnder(protocol ledger.Protocol, latest *ledger.Roster, last *proof.Header) proof.Trust {
+// Order returns the trust that a restart order gives, which follows the latest roster and keeps the log up to a header.
+func (n *Network) Order(latest *ledger.Roster, last *proof.Header) proof.Trust {
 	inForce := len(latest.Former(last.NextRoster).Amendments)
 	a := ledger.Amendment{Restart: ledger.Restart{Height: last.Height, Position: last.Position, Header: last.Hash(), InForce: uint32(inForce)}}
-	if latest.Protocol < protocol {
-		a.Protocol = protocol
+	if latest.Protocol < ledger.LatestProtocol {
+		a.Protocol = ledger.LatestProtocol
 	}
-	if protocol >= ledger.Protocol7 {
-		a.LeftOut = ledger.LeftOut{Date: max(last.Time/1e9, latest.LastOrderDate()), Accounts: LeftOutAccounts}
-	}
+	a.LeftOut = ledger.LeftOut{Date: max(last.Time/1e9, latest.LastOrderDate()), Accounts: LeftOutAccounts}
 	return proof.Trust{Roster: n.Amended(latest, a), Since: last.Mark(), AsOf: Start}
 }
 

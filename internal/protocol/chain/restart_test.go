@@ -185,7 +185,7 @@ func TestAnOrderNeedsEnoughOfEveryFleetThatItFollows(t *testing.T) {
 		v, _, _ := n.Validator(100 + id)
 		v.Operator = latest.Validators[id].Operator
 		latest = n.Amended(latest, ledger.Amendment{Validators: []ledger.Change{{ID: ledger.ValidatorID(id), Validator: v}}})
-		a := ledger.Amendment{Restart: ledger.Restart{Height: 1, Header: s.Blocks[0].Header.Hash()}}
+		a := ledger.Amendment{Restart: ledger.Restart{Height: 1, Header: s.Blocks[0].Header.Hash()}, LeftOut: ledger.LeftOut{Date: ledger.FirstOrderDate}}
 		n.Approve(latest, ledger.Key{}, &a)
 		if _, err := latest.Amend(n.Scheme, &a); (err == nil) != takes {
 			t.Errorf("with %d of 4 keys replaced in the lost blocks, the order gives %v", id+1, err)
@@ -202,6 +202,7 @@ func TestASuspensionNeedNotWaitForASwitchFromAnOldProtocol(t *testing.T) {
 		ordered := n.Amended(s.State.Books().Pending, ledger.Amendment{
 			Protocol: ledger.LatestProtocol, Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}},
 			Restart: ledger.Restart{Height: last.Height, Position: last.Position, Header: last.Hash()},
+			LeftOut: ledger.LeftOut{Date: ledger.FirstOrderDate},
 		})
 		if err := s.State.Obey(ordered); err != nil {
 			t.Fatal(err)

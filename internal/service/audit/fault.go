@@ -54,10 +54,8 @@ func (a *auditor) nextSealer(c *served) *ledger.Roster {
 
 // claimsOrder reports whether an unverified header reads as the first of a restart order. Mere damage to another is most unlikely to.
 func (a *auditor) claimsOrder(h *proof.Header) bool {
-	const mostSteps, mostEntries = 100, 1 << 24
-	steps := h.Position/ledger.PositionStep - a.report.Position/ledger.PositionStep
 	return h.Previous == a.state.HeadHash() && h.Roster != a.state.Roster().Hash &&
-		steps > 0 && steps < mostSteps && h.Position%ledger.PositionStep < mostEntries
+		h.Position >= a.report.Position+ledger.PositionStep && h.Position < 1<<53
 }
 
 // locate narrows down what is wrong with a copy of the next block.
@@ -70,7 +68,7 @@ func (a *auditor) locate(c *served) *Fault {
 	if b != nil && b.Header.Begins(sealer) && c.cut { // the order comes behind the slots
 		b.Order = proof.OrderOf(sealer)
 	} else if b != nil && sealer == a.state.Roster() && a.claimsOrder(&b.Header) {
-		fault.Position = b.Header.Position/ledger.PositionStep*ledger.PositionStep + 1
+		fault.Position = b.Header.Position/ledger.PositionsPerSecond*ledger.PositionsPerSecond + 1
 		fault.Problem += fmt.Sprintf("; by its own word, which cannot be checked, a restart order has left out the positions after %d", a.report.Position)
 	}
 	if b == nil || b.Header.Previous != a.state.HeadHash() || b.Verify(a.Scheme, sealer) != nil {

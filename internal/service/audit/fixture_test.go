@@ -106,7 +106,16 @@ func model(s *testnet.Sealer, until uint64) (history string, balances []string) 
 		}
 	}
 	history = "position,key,from,to,amount,outcome\n"
+	counts, withAuthority := map[ledger.ProcessorID]uint32{ledger.Authority: 1}, false
+	for a := range accounts {
+		counts[a.Processor]++
+	}
 	for _, b := range s.Blocks {
+		if n := len(b.Order); n > 0 && until > b.Order[n-1].Restart.Position {
+			for book := range len(s.State.Roster().Former(b.Header.Roster).Processors) + 1 {
+				counts[ledger.BookOwner(book)] += b.Order[n-1].LeftOut.Accounts
+			}
+		}
 		b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {
 			if l.Position > until {
 				return
@@ -114,13 +123,18 @@ func model(s *testnet.Sealer, until uint64) (history string, balances []string) 
 			if l.Kind == ledger.Transfer {
 				history += fmt.Sprintf("%d,%s,%s,%s,%d,%s\n", l.Position, l.Key, l.From, l.To, l.Amount, l.Outcome)
 			} else if l.Kind == ledger.Open {
-				accounts[ledger.Account{Processor: bundle.ID.Processor, Index: l.Opened}] = 0
+				counts[bundle.ID.Processor]++
 			}
-			if l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority {
-				accounts[ledger.Account{Processor: ledger.Authority}] += 0
-			}
+			withAuthority = withAuthority || l.From.Processor == ledger.Authority || l.To.Processor == ledger.Authority
 			l.Changes(func(a ledger.Account, amount int64) { accounts[a] += amount })
 		})
+	}
+	for p, count := range counts {
+		for i := range count {
+			if p != ledger.Authority || withAuthority {
+				accounts[ledger.Account{Processor: p, Index: i}] += 0
+			}
+		}
 	}
 	for a := range maps.Keys(accounts) {
 		balances = append(balances, fmt.Sprintf("%s,%d", a, accounts[a]))

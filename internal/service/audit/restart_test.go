@@ -23,8 +23,8 @@ func TestAnAuditPassesARestartOrderByWhichAProcessorJoins(t *testing.T) {
 	s, order := first.Restarted(kept)
 	joined := n.WriterWith(id, s.State.Books().Of(id).Generation+1, key)
 	s.Seal(joined.Swap, joined.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(2)}))
-	s.Seal(s.Writer(0).Bundle(testnet.Transfer(3, "0:1", ledger.Account{Processor: id}.String(), 5)))
-	if s.State.Books().Of(id).Accounts != 1 {
+	s.Seal(s.Writer(0).Bundle(testnet.Transfer(3, "0:1", ledger.Account{Processor: id, Index: testnet.LeftOutAccounts}.String(), 5)))
+	if s.State.Books().Of(id).Accounts != testnet.LeftOutAccounts+1 {
 		t.Fatal("the joiner has opened no account")
 	}
 	for until := uint64(0); until <= s.State.Books().Position; until++ {

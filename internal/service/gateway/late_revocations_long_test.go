@@ -132,15 +132,14 @@ func TestAnOrdersSuspensionIsAnEventAndItsRevocationsStay(t *testing.T) {
 				payer, member := n.plain(t, 0), n.ready(t, 1, gateway.Config{})
 				paid := pay(t, payer, transfer(1, "0:1", "1:1", 250))[0].Position
 				want(t, "whether it is confirmed", revokeAt(t, payer, id, "1m") == nil, protocol == 6)
-				n.RestartLog(1)
-				const leftOut = 2 * ledger.PositionStep
+				leftOut := n.RestartLog(1).Roster.Skipped()
 				want(t, "the list", participants(t, payer, leftOut), "0 false <nil> <nil>, 1 true <nil> <nil>")
 				reinstated := n.amend(t, payer, founding.Changes{Reinstate: []ledger.ProcessorID{1}}).Position
 				due := fmt.Sprintf("%d transfer 1:1 250, %d amend 1:0 0 true, %d amend 1:0 0 false", paid, leftOut, reinstated)
 				want(t, "its events", eventsUpTo(t, member.Caller, reinstated), due)
 				want(t, "those of a new gateway", eventsUpTo(t, n.standby(t, 1, 0), reinstated), due)
 				must(t, member.Caller.Events(t.Context(), paid+77, func(e api.Event) bool {
-					want(t, "the first after a lost position", e.Position, uint64(leftOut))
+					want(t, "the first after a lost position", e.Position, leftOut)
 					return false
 				}))
 				time.Sleep(5 * time.Second) // after a switch, the gateway logs it by itself

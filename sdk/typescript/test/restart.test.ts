@@ -21,3 +21,12 @@ for (const source of ["order", "receipt-after"]) {
     assert.deepEqual(verifier.verify(vector("receipt-reissued")), fresh().verify(vector("receipt-kept")));
   });
 }
+
+test("an order of protocol 7 must say what it leaves out", () => {
+  const dated = (name: string) => vector(`../restart-7/${name}`);
+  const verifier = () => new Verifier(dated("genesis"), { possessionChecked: true });
+  assert.equal(verifier().trust(dated("order")).verify(dated("receipt-after")).version, 7);
+  const order = JSON.parse(dated("order"));
+  delete order.amendments[0].left_out;
+  assert.throws(() => verifier().trust(JSON.stringify(order)), { check: "roster" });
+});
