@@ -207,7 +207,7 @@ func (e *exports) finish(balances [][]int64, withAuthority, trim bool) error {
 func (e *exports) writeBalances(o *output, balances [][]int64, withAuthority bool) {
 	o.write([]byte("account,balance\n"))
 	for book, accounts := range balances {
-		if book == ledger.Authority.Book() && !withAuthority && !slices.ContainsFunc(accounts, func(balance int64) bool { return balance != 0 }) {
+		if book == ledger.Authority.Book() && !withAuthority && !slices.ContainsFunc(accounts, func(balance int64) bool { return balance > 0 }) {
 			continue
 		}
 		for index, balance := range accounts {

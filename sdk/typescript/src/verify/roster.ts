@@ -95,7 +95,11 @@ function amend(roster: Roster, amendment: Amendment, hash: Hex): Roster {
   operators.push(...amendment.new_operators.map((operator) => operator.key));
   const order = amendment.restart;
   demand(!order || protocol >= 6, "roster", "a restart order needs protocol 6");
-  demand(!amendment.left_out === !(order && protocol >= 7), "roster", "a restart order of protocol 7, and nothing else, says what it leaves out");
+  demand(
+    !amendment.left_out === !(order && protocol >= 7),
+    "roster",
+    "a restart order of protocol 7, and nothing else, says what it leaves out",
+  );
   const incarnation = order ? hash : roster.incarnation;
   const next = { ...roster, hash, incarnation, order, validators, operatorOf, operators, threshold };
   const approvers = approversOf(next).size;
