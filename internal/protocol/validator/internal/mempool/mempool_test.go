@@ -1,6 +1,37 @@
 package mempool
 
-import "testing"
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// A round that was booked in one epoch may be proposed in the next, in which its lane has other buckets.
+func TestABatchHasOnlyItsLanesBundlesWhateverWasBooked(t *testing.T) {
+	s := testnet.New(testnet.Shape{Committees: 8, Size: 4}).Sealer()
+	w, params, random := s.Writer(0), s.State.Params(), rand.New(rand.NewPCG(845, 0))
+	for range 20 {
+		pool := New(&env.Env{Params: params, Log: s.State}, nil)
+		batch := &ledger.Batch{Epoch: random.Uint64N(8), Round: 9, Committee: uint16(random.IntN(8))}
+		var own []*ledger.Bundle
+		for range 8 {
+			b := w.Bundle(testnet.Transfer(w.Next, "0:1", "1:1", 1))
+			if booked, _ := pool.Book(batch.Round, b, LeastRoom); !booked {
+				t.Fatal("a bundle is not booked")
+			}
+			if params.LaneOf(b.ID, batch.Epoch) == params.Lane(int(batch.Committee)) {
+				own = append(own, b)
+			}
+		}
+		if pool.Take(batch, LeastRoom); !slices.Equal(batch.Bundles, own) {
+			t.Fatalf("the batch has %d bundles, where %d are of its lane", len(batch.Bundles), len(own))
+		}
+	}
+}
 
 func TestTheShareIsWhatAllCouldHaveHad(t *testing.T) {
 	for name, c := range map[string]struct {
