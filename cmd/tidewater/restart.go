@@ -55,7 +55,8 @@ func (f rosterFlags) lastKept(ctx context.Context) (*ledger.Roster, *proof.Seale
 	}
 	trust, err = trust.With(keys.BLS, &proof.Anchor{Amendments: slices.Concat(plan.Amendments, plan.Pending, plan.Later)}, time.Now())
 	if err != nil {
-		return nil, nil, fmt.Errorf("the amendments of %s and those of %s: %w", f.Status, anchors.Beside(f.Genesis), err)
+		return nil, nil, fmt.Errorf("the amendments of %s and those of %s: %w; if that anchor has a restart order under which nothing is sealed, "+
+			`see "If the order was wrong" in the operators' guide`, f.Status, anchors.Beside(f.Genesis), err)
 	}
 	return trust.Roster, plan.LastSeal, nil
 }

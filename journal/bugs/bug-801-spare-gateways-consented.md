@@ -14,6 +14,7 @@ the processor's writer. A client also names its anchor's header if the validator
 `TestAClientThatHoldsARestartOrderConsentsToIt`, and the simulator's `snapshots`, with three planted bugs that put the old rules back.
 
 **Changed tests.** These required the bug, and now require its opposite: the row "30, on empty folders" of `TestWhoseWordLetsAFleetResume`, the end of `TestAfterABlackoutHalfOfTheProcessorsMustSpeak`, and the black-box claim R1.
+Three black-box faults wipe every gateway in a blackout. They now require the fleet to wait, give the waiver as the guide says, and go on as before.
 Rigs whose validators restarted with no processor now have processors that answer. Their limits, faults and seeds are as they were.
 
 **Cost.** A blackout needs the operators' waiver unless half of the processors had a client watching. The seal's file grows by 56 bytes in each slot, which 5151f1b8 passes over, and takes no further write.

@@ -13,7 +13,7 @@ from clients import OPENING, QUIET, dated_key
 from judge import tag
 from more import LIGHT, Bank, Operator, pacs008, set_flag
 from net import Process, fetch, now, until
-from scenarios import each, ordeal, power_cut, scenario
+from scenarios import each, lose_a_quarter_and_the_gateways, ordeal, power_cut, scenario
 
 LIST, STRANGERS = 16384, 1024  # a processor's revocations; those that a gateway's file need not name
 
@@ -146,7 +146,7 @@ def revocations(r):
             power_cut(r)
             for p in (0, 2):
                 shutil.copy(s.file(p) + ".stale", s.file(p))
-            each(r.net.gateways + r.quarter(), Process.wipe)
+            lose_a_quarter_and_the_gateways(r)
     s.dead(gone, "with an old token file and an empty folder")
 
 
@@ -197,7 +197,7 @@ def full_list(r):
     with repeating(r, *[lambda: s.spend(s.rng.choice(["first", "last"]))] * 4):
         with r.fault("with a full list, gateways and a quarter lose their disks in a blackout", "O5", "B2", "P16"):
             power_cut(r)
-            each(r.net.gateways + r.quarter(), Process.wipe)
+            lose_a_quarter_and_the_gateways(r)
     s.dead(["first", "last"], "with a full list")
     s.claim("T4", (count := listed()) == LIST, f"the log lists {count}")
     for g in s.c.of[2]:

@@ -213,6 +213,19 @@ def power_cut(r):
     each(r.net.processes, Process.kill)
 
 
+def lose_a_quarter_and_the_gateways(r):
+    """After a blackout, no processor can then tell whether the disks are old. The fleet must wait until operators give the waiver as the guide says."""
+    wiped = r.quarter()
+    each(wiped + r.net.gateways, Process.wipe)
+    with r.span("no-quorum"):
+        each(r.net.processes, Process.start)
+        voted = until(lambda: [v.id for v in r.all if (v.status() or {}).get("voting")], 8)
+    r.record.claim("R1", not voted, f"{voted} vote on the word of gateways that have seen nothing")
+    for v in r.rng.sample([v for v in r.all if v not in wiped], len(r.all) // 3 + 1):
+        v.kill()
+        v.start("--waive-silent")
+
+
 @scenario()
 def blackout(r):
     for _ in range(2):
@@ -226,7 +239,7 @@ def blackout(r):
             power_cut(r)
     with r.fault("kill everything, and wipe a quarter and the gateways", "O5", "B2"):
         power_cut(r)
-        each(r.quarter() + r.net.gateways, Process.wipe)
+        lose_a_quarter_and_the_gateways(r)
     with r.fault("kill everything, and leave one journal short of a quorum", "O5", "B2"):
         power_cut(r)
         lost = r.rng.sample(r.all, r.spare + 1)

@@ -27,7 +27,7 @@ const mostLeftOut = 1 << 25
 
 func (r *Restart) addTo(p *Proposal, roster *ledger.Roster) (err error) {
 	a := &p.Amendment
-	if a.Restart, err = orderFor(r.Last, roster); err != nil {
+	if a.Restart, err = orderFor(*r.Last, roster); err != nil {
 		return err
 	}
 	if p.Last = r.Last; roster.Protocol < ledger.Protocol7 {
@@ -66,12 +66,13 @@ func (r *Restart) addTo(p *Proposal, roster *ledger.Roster) (err error) {
 }
 
 // orderFor returns the order that keeps a header, if the roster or one before it has sealed that.
-func orderFor(last *proof.Sealed, roster *ledger.Roster) (ledger.Restart, error) {
+func orderFor(last proof.Sealed, roster *ledger.Roster) (ledger.Restart, error) {
 	h := &last.Header
 	sealer, next := roster.Former(h.Roster), roster.Former(h.NextRoster)
 	if sealer == nil || next == nil {
 		return ledger.Restart{}, fmt.Errorf("header %d is of a roster that these amendments do not make", h.Height)
 	}
+	h.Version = sealer.Protocol // which JSON leaves out
 	if err := last.Verify(keys.BLS, sealer); err != nil {
 		return ledger.Restart{}, fmt.Errorf("header %d was never sealed, so no log can go on from it: %w", h.Height, err)
 	}
@@ -85,7 +86,7 @@ func (p *Proposal) checkLast(before *ledger.Roster) error {
 	} else if p.Last == nil {
 		return errors.New("the proposal has no seal of the header that it goes on from; propose the order again with this release")
 	}
-	order, err := orderFor(p.Last, before)
+	order, err := orderFor(*p.Last, before)
 	if err == nil && order != p.Amendment.Restart {
 		err = errors.New("the proposal's seal is not that of the header that it goes on from")
 	}

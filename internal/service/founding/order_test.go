@@ -1,6 +1,7 @@
 package founding_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -37,6 +38,12 @@ func TestAnOrderNamesOnlyAHeaderWhoseSealVerifies(t *testing.T) {
 	} {
 		p, err := founding.Propose(roster, founding.Changes{Restart: &founding.Restart{Last: s.State.Head(), Now: testnet.Start}})
 		if err != nil {
+			t.Fatal(err)
+		}
+		file := filepath.Join(t.TempDir(), "proposal.json")
+		if err := founding.Write(file, p); err != nil {
+			t.Fatal(err)
+		} else if p, err = founding.Read[founding.Proposal](file); err != nil {
 			t.Fatal(err)
 		}
 		spoil(p)
