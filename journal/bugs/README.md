@@ -441,3 +441,9 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [813: a `--restart` that was left on sealed a second log](bug-813-a-kept-restart-flag-sealed-a-second-log.md)
 - [852: one bad inode stopped a validator at every start](bug-852-one-bad-inode-stopped-every-start.md)
 - [865: with `--restart` left on, a damaged last block stopped every start](bug-865-a-kept-restart-flag-refused-a-damaged-disk.md)
+- [1041: the guide's way to mend a wrong order failed if the survivor held an amendment](bug-1041-no-order-could-follow-a-wrong-one.md)
+- [1044: one liar could void every restart order](bug-1044-a-liar-voided-every-order.md)
+- [806: after a restart order, an account's number went to another customer](bug-806-an-order-gave-an-account-away.md)
+- [845: an early booking got an honest leader deposed as a liar](bug-845-an-early-booking-framed-a-leader.md)
+- [849: operators could order a header that nobody had sealed](bug-849-an-order-for-an-unsealed-header.md)
+- [892: an order that did not know of an earlier one used its positions again](bug-892-an-unknown-orders-positions.md)

@@ -257,6 +257,9 @@ func TestAClientThatHoldsARestartOrderConsentsToIt(t *testing.T) {
 		if s.say(0, 1, s.blank()); s.resumes() {
 			t.Error("it resumes on the word of a client without the order")
 		}
+		lost := s.blank() // its former folder, whose log had an amendment that the order lacks
+		lost.Height, lost.Position, lost.Roster[0] = order.Since.Height+9, order.Since.Position+9, 1
+		s.say(0, 1, lost)
 		word := s.blank()
 		word.Height, word.Roster = order.Since.Height, order.Roster.Hash
 		if s.say(0, 1, word); s.resumes() == goneOn {
