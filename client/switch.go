@@ -51,7 +51,7 @@ func (c *Client) objectToProtocol(ctx context.Context, entries []ledger.Entry) e
 	return nil
 }
 
-// firstToSend returns the index of the first entry or chain that needs a switch, and that no known key answers. It is -1 if there is none.
+// firstToSend returns the index of the first entry or chain that needs a switch, and that no logged key answers. It is -1 if there is none.
 func firstToSend(entries []ledger.Entry, known map[ledger.Key]Result, protocol ledger.Protocol) int {
 	start := 0
 	for end := range entries {
@@ -60,7 +60,8 @@ func firstToSend(entries []ledger.Entry, known map[ledger.Key]Result, protocol l
 			continue
 		}
 		answers := func(key ledger.Key) bool {
-			return known[key].Status != Pending && (last.Condition == nil || key != last.Condition.Shared)
+			// A forgotten key is no answer: it may be forwarded to a client that has a longer horizon.
+			return known[key].Status == Committed && (last.Condition == nil || key != last.Condition.Shared)
 		}
 		if needsSwitch(last, protocol) && !slices.ContainsFunc(keysOf(entries[start:end+1]), answers) {
 			return start

@@ -127,6 +127,19 @@ func TestOneLostForwardDeposesNobody(t *testing.T) {
 	}
 }
 
+// The other Writer stands for one of an earlier release, or one that has seen a switch first.
+func TestTheHolderBundlesNoGuestOfALaterProtocol(t *testing.T) {
+	w, holder, other := startPair(t, ledger.Protocol5)
+	other.submit(ledger.Entry{Kind: ledger.Close, Key: ledger.KeyOf(1), From: testnet.Account("0:1")}, pay(2, 1))
+	w.stalled = true
+	w.until("a bundle is booked", func() bool { return len(w.booked) > 0 })
+	for _, b := range holder.submitted() {
+		if b.ID.Number > 0 && b.Count != 1 {
+			t.Errorf("a bundle has %d entries", b.Count)
+		}
+	}
+}
+
 func TestTheHolderChecksAForwardedCondition(t *testing.T) {
 	w, holder, other := startPair(t, ledger.LatestProtocol)
 	first, second := holder.submit(pay(1, 1)), other.submit(other.payUnless(2, 1))

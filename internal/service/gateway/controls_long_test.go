@@ -150,6 +150,16 @@ func TestAClosedAccountStaysClosedThroughCheckpointsAndLostDisks(t *testing.T) {
 	})
 }
 
+// The writer has no horizon, and would take the key.
+func TestAClosureWithAForgottenKeyWaitsForProtocol6AtAGatewayThatForwards(t *testing.T) {
+	simulate(t, "--protocol=5", func(t *testing.T, n simulated) {
+		pay(t, n.ready(t, 0, gateway.Config{Forward: true}).Caller, transfer(1, "0:1", "0:2", 100_000))
+		other := n.ready(t, 0, gateway.Config{Forward: true, Standby: true, Horizon: time.Minute})
+		closure := fmt.Sprintf(`{"closures": [{"key": %q, "account": "0:1"}]}`, keyDated(time.Now().Add(-time.Hour)))
+		refused(t, other.Caller, "POST", "/v1/closures", strings.NewReader(closure), api.SwitchNeeded, "")
+	})
+}
+
 func TestClosuresAndPermitsWaitForProtocol6(t *testing.T) {
 	simulate(t, "--protocol=5 --processors=3", func(t *testing.T, n simulated) {
 		c := n.plain(t, 0)

@@ -2,6 +2,7 @@ package pending
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/keytable"
@@ -32,7 +33,9 @@ func (s *Set) Host(entries []ledger.Entry) {
 }
 
 func (s *Set) hostChain(chain []ledger.Entry) {
-	if _, found := s.awaited(chain); found {
+	// Validators would refuse the whole bundle for an entry of a later protocol.
+	early := func(e ledger.Entry) bool { return e.Kind.Since() > s.head.Newest().Protocol }
+	if _, found := s.awaited(chain); found || slices.ContainsFunc(chain, early) {
 		return
 	}
 	last := &chain[len(chain)-1]
