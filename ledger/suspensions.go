@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -14,11 +16,47 @@ func (s ProcessorSet) Has(p ProcessorID) bool {
 	return p.Book()/8 < len(s) && s[p.Book()/8]>>(p.Book()%8)&1 != 0
 }
 
+// MarshalJSON gives a list of IDs, since JSON's strings do not hold all bytes. The empty set stays an empty string.
+func (s ProcessorSet) MarshalJSON() ([]byte, error) {
+	if s == "" {
+		return []byte(`""`), nil
+	}
+	var ids []ProcessorID
+	for book := range 8 * len(s) {
+		if s.Has(BookOwner(book)) {
+			ids = append(ids, BookOwner(book))
+		}
+	}
+	return json.Marshal(ids)
+}
+
+// UnmarshalJSON takes a list of IDs, or a string of the set's bytes.
+func (s *ProcessorSet) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*string)(s)) == nil {
+		return nil
+	}
+	var ids []ProcessorID
+	if err := json.Unmarshal(text, &ids); err != nil {
+		return err
+	}
+	has := make([]bool, MaxProcessors+1)
+	for _, p := range ids {
+		if p.Book() >= len(has) {
+			return fmt.Errorf("there is no processor %d", p)
+		}
+		has[p.Book()] = true
+	}
+	*s = setOfBooks(has)
+	return nil
+}
+
 // AllSuspended returns those for whom Suspended holds.
-func (r *Roster) AllSuspended() ProcessorSet {
-	bits := make([]byte, (len(r.suspended)+7)/8)
-	for book, suspended := range r.suspended {
-		if suspended {
+func (r *Roster) AllSuspended() ProcessorSet { return setOfBooks(r.suspended) }
+
+func setOfBooks(has []bool) ProcessorSet {
+	bits := make([]byte, (len(has)+7)/8)
+	for book, in := range has {
+		if in {
 			bits[book/8] |= 1 << (book % 8)
 		}
 	}

@@ -447,3 +447,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [845: an early booking got an honest leader deposed as a liar](bug-845-an-early-booking-framed-a-leader.md)
 - [849: operators could order a header that nobody had sealed](bug-849-an-order-for-an-unsealed-header.md)
 - [892: an order that did not know of an earlier one used its positions again](bug-892-an-unknown-orders-positions.md)
+- [1001: under protocol 5, a forwarded closure kept other payments pending](bug-1001-a-forwarded-closure-spoilt-a-bundle.md)
+- [1021: while another processor was suspended, a Go feed began again at genesis](bug-1021-a-feed-began-again-at-genesis.md)

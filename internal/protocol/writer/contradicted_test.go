@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -76,17 +77,36 @@ func TestAStoredLogThatIsOlderThanTheHorizonIsComparedToo(t *testing.T) {
 	}
 }
 
-// Such a cursor names a true header, so it shows no second log.
-func TestAFeedWithAnotherProcessorsCursorStartsAgain(t *testing.T) {
+// Such a cursor names a true header, so it shows no second log. Each seed draws one, what befalls it, and the index beside it.
+func TestAFeedNeverGoesBackBehindItsCursor(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
-	first := w.start(feedFrom(Cursor{}))
-	first.commit(pay(1, 1))
+	first, payer := w.start(feedFrom(Cursor{})), w.Writer(1)
+	for i := range uint64(8) {
+		w.pool = append(w.pool, payer.Bundle(testnet.Transfer(i, "1:1", "0:1", 5)))
+		first.commit(pay(i, 1))
+	}
 	w.stop(first)
-	foreign := first.news[len(first.news)-1].Cursor
-	foreign.Tip = Cursor{}.Tip
-	u := w.start(feedFrom(foreign))
-	u.reach(Standby)
-	if u.events["feed_restarted"] != 1 || uint64(len(u.news)) != u.Progress().Height || u.news[0].Cursor.Height != 1 {
-		t.Errorf("it had %d of %d blocks, and the events %v", len(u.news), u.Progress().Height, u.events)
+	harms := []struct {
+		do    func(*Cursor)
+		fatal bool
+	}{
+		{func(at *Cursor) { at.Tip.Standing.Suspended = "\ufffd" }, false},
+		{func(at *Cursor) { at.Tip.Accounts++ }, false},
+		{func(at *Cursor) { at.Tip.Credits[0]++ }, true},
+		{func(at *Cursor) { at.Tip = Cursor{}.Tip }, true},
+	}
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		from, harm := first.news[len(first.news)-1-random.IntN(6)].Cursor, harms[random.IntN(len(harms))]
+		harm.do(&from)
+		index := []Index{NewMemoryIndex(1), first.env.Config.Index}[random.IntN(2)]
+		harm.fatal = harm.fatal && index.Cursor().Height != from.Height // or following begins at the index's, which is sound
+		u := w.start(feedFrom(from), withIndex(index))
+		w.until("it has begun or stopped", func() bool { return u.fatal != nil || u.Progress().State == Standby })
+		w.stop(u)
+		if harm.fatal && (!errors.Is(u.fatal, ErrInvalid) || len(u.news) > 0) ||
+			!harm.fatal && (u.fatal != nil || u.news[0].Cursor.Height != from.Height+1) {
+			t.Errorf("seed %d: after block %d it was fed %d of %d blocks, and says %v", seed, from.Height, len(u.news), u.Progress().Height, u.fatal)
+		}
 	}
 }
