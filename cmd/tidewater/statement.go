@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -73,7 +74,8 @@ type wholeStatement struct {
 	api.AccountLines
 }
 
-// readOn returns the next page's lines. The statement ends at the time of its first page, or on a busy log it might never end.
+// readOn returns the next page's lines. The statement ends by the time of its first page, so a standby that is behind waits until it
+// has all of that period. On a busy log it might otherwise never end.
 func (s *wholeStatement) readOn(ctx context.Context, caller *api.Caller, path string, query url.Values) ([]api.AccountLine, error) {
 	query.Set("after", fmt.Sprint(s.NextAfter))
 	var page api.AccountLines
@@ -83,8 +85,9 @@ func (s *wholeStatement) readOn(ctx context.Context, caller *api.Caller, path st
 	if s.NextAfter, s.More = page.NextAfter, page.More; s.AsOf.IsZero() {
 		s.AsOf = page.AsOf
 	}
-	if query.Get("before") == "" {
-		query.Set("before", s.AsOf.Add(time.Nanosecond).Format(time.RFC3339Nano))
+	asked, _ := view.ParsePeriod("", "", "", query.Get("before")) // the gateway has taken it
+	if end := s.AsOf.Add(time.Nanosecond); asked.Before == 0 || end.UnixNano() < asked.Before {
+		query.Set("before", end.Format(time.RFC3339Nano))
 	}
 	for i := 0; s.Account != nil && i < len(page.Lines); i++ {
 		page.Lines[i].Account = *s.Account

@@ -449,3 +449,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [892: an order that did not know of an earlier one used its positions again](bug-892-an-unknown-orders-positions.md)
 - [1001: under protocol 5, a forwarded closure kept other payments pending](bug-1001-a-forwarded-closure-spoilt-a-bundle.md)
 - [1021: while another processor was suspended, a Go feed began again at genesis](bug-1021-a-feed-began-again-at-genesis.md)
+- [1022: after a failover, `tidewater statement --before` fell short of its `as_of`](bug-1022-a-statement-fell-short-of-its-time.md)
