@@ -14,3 +14,4 @@ Clients of 5151f1b8 answer under protocol 5 too. Those of 537f0ad drop the conne
 `TestOneProcessorEndsTheFirstStartOfALogThatNoneHasUsed` has the first start. The planted bug `the-snapshot-chooses-its-witnesses` puts the old count back.
 
 **Cost.** That of [801](bug-801-spare-gateways-consented.md). A processor cannot be taken off the roster, so one that has left counts as silent for good.
+`TestTheGuideRestoresFromBackups` has one live processor of four, so it now gives the waiver.

@@ -126,7 +126,7 @@ func TestTheGuideRestoresFromBackups(t *testing.T) {
 	}
 	for _, o := range operators[:3] {
 		o.kill("validator")
-		o.start(strings.TrimSpace(start) + " --trust-journal")
+		o.start(strings.TrimSpace(start) + " --trust-journal --waive-silent") // only one processor of four is live
 	}
 	processor.start(restoreGateway)
 	awaitReady(t, processor.value("$GATEWAY"))
