@@ -26,8 +26,7 @@ func errGivenUp(height uint64, order ledger.Restart) error {
 	return fmt.Errorf("block %d is not of the log: %w, and kept only the blocks up to %d, which end at position %d", height, ErrGivenUp, order.Height, order.Position)
 }
 
-// isRecent reports whether operators cannot have restarted the log since a time.
-func isRecent(t time.Time) bool { return time.Since(t).Abs() < 5*time.Second }
+func isRecent(t time.Time) bool { return chain.IsRecent(t, time.Now()) }
 
 func (n *Network) noteRosters(claims map[canon.Hash][]claim) {
 	n.mu.Lock()
@@ -61,7 +60,8 @@ func (n *Network) displaces(by, h *head) bool {
 	if _, found := by.roster.GivesUp(h.roster, h.height, h.block.Header.Hash()); !found {
 		return false
 	}
-	return by.roster.DescendsFrom(h.roster) || n.showing(h.roster, by.roster.ForksFrom) <= chain.RivalLiars(h.roster, by.roster)
+	liars := ledger.Faults(max(len(h.roster.Fleet), len(h.roster.Common(by.roster).Fleet))) // a lost amendment may have made the fleet smaller
+	return by.roster.DescendsFrom(h.roster) || n.showing(h.roster, by.roster.ForksFrom) <= liars
 }
 
 // showing counts those of a fleet whose rosters pass a test. The caller holds mu.

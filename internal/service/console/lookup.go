@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -69,7 +70,7 @@ func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
 			r.Body = http.MaxBytesReader(w, r.Body, c.receiptLimit())
 		}
 		var found any
-		if c.recheck(ctx); c.contradiction() == nil {
+		if c.contradiction() == nil {
 			found, err = find(r.WithContext(ctx))
 		}
 		if lost := c.contradiction(); lost != nil {
@@ -85,6 +86,15 @@ func (c *Console) guard(find func(*http.Request) (any, error)) http.Handler {
 	})
 }
 
+// prepare comes before a look-up believes anything.
+func (c *Console) prepare(ctx context.Context) error {
+	if err := c.ruleOutOrders(ctx); err != nil {
+		return err
+	}
+	c.recheck(ctx)
+	return c.contradiction()
+}
+
 // receiptLimit leaves room for every amendment, however a receipt is indented.
 func (c *Console) receiptLimit() int64 {
 	roster, _ := c.present()
@@ -96,9 +106,11 @@ func (c *Console) findPosition(r *http.Request) (any, error) {
 	position, err := strconv.ParseUint(r.PathValue("position"), 10, 64)
 	if err != nil || position == 0 {
 		return nil, refuse(http.StatusBadRequest, "give a position from 1, an account such as 0:17, or a receipt")
+	} else if err := c.prepare(r.Context()); err != nil {
+		return nil, err
 	}
 	roster, last := c.present()
-	if end, skipped := roster.Skips(position); skipped {
+	if end, skipped := c.reader.resolve(roster).Skips(position); skipped {
 		return nil, refuse(http.StatusNotFound, "a restart order has left out position %d, and all from there to %d", position, end)
 	} else if position <= last {
 		return c.reader.receipt(r.Context(), roster, position)
@@ -122,6 +134,8 @@ func (c *Console) findAccount(r *http.Request) (any, error) {
 	account, err := ledger.ParseAccount(r.PathValue("account"))
 	if err != nil {
 		return nil, refusal{err, http.StatusBadRequest}
+	} else if err := c.prepare(r.Context()); err != nil {
+		return nil, err
 	}
 	var roster *ledger.Roster
 	var height uint64
@@ -153,6 +167,9 @@ func (c *Console) lastBlock(ctx context.Context) (*proof.Block, *ledger.Roster, 
 
 // findTotals reads every processor's money from the tips of the last block, so all are of one position.
 func (c *Console) findTotals(r *http.Request) (any, error) {
+	if err := c.prepare(r.Context()); err != nil {
+		return nil, err
+	}
 	block, roster, err := c.lastBlock(r.Context())
 	if err != nil {
 		return nil, err
@@ -186,11 +203,11 @@ func (c *Console) checkReceipt(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusUnprocessableEntity, "not a valid receipt of this network: %w", err)
 	}
-	if err := trust.Check(time.Now()); err != nil {
+	if err := cmp.Or(trust.Check(time.Now()), c.prepare(r.Context())); err != nil {
 		return nil, fmt.Errorf("the receipt is unconfirmed: %w", err)
 	}
 	roster, _ := c.present()
-	if receipt.Proof.Latest().StandsUnder(c.reader.inquire(roster).roster) {
+	if roster = c.reader.resolve(roster); receipt.Proof.Latest().StandsUnder(roster) {
 		return &receipt, nil
 	}
 	logged, err := c.reader.receipt(r.Context(), roster, receipt.Position)

@@ -48,6 +48,8 @@ type reader struct {
 	unsaved func(error)        // is told if that fails
 	last    proof.Header       // the highest that has been believed
 	lost    bool               // another that was believed contradicts it
+	ordered *ledger.Roster     // of a restart order that validators have told of, if not nil
+	sureAt  time.Time          // when no later order was in force
 }
 
 type answer struct {
@@ -153,11 +155,23 @@ type inquiry struct {
 	witnesses map[canon.Hash]int // for each header whose seal does not stand, how many have given it
 }
 
-// inquire turns to the fleet of the roster that a status port showed, unless that does not lead through the one that is known.
-func (r *reader) inquire(shown *ledger.Roster) *inquiry {
-	if known := r.trusted().Roster; !shown.DescendsFrom(known) {
-		shown = known
+// resolve returns the roster that a status port showed, unless that does not lead through the one that is known.
+func (r *reader) resolve(shown *ledger.Roster) *ledger.Roster {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	known := r.trust.Roster
+	if r.ordered != nil && r.ordered.DescendsFrom(known) {
+		known = r.ordered
 	}
+	if shown.DescendsFrom(known) {
+		return shown
+	}
+	return known
+}
+
+// inquire turns to the fleet of that roster.
+func (r *reader) inquire(shown *ledger.Roster) *inquiry {
+	shown = r.resolve(shown)
 	r.pool.SetRoster(shown)
 	return &inquiry{shown, map[canon.Hash]int{}}
 }

@@ -92,6 +92,9 @@ func (c *Console) findPayments(r *http.Request) (any, error) {
 	if len(found.Processors) == 0 {
 		return nil, errors.New(found.Gaps[0])
 	}
+	if err := c.prepare(r.Context()); err != nil {
+		return nil, err
+	}
 	var proving errgroup.Group
 	proving.SetLimit(4)
 	for i := range found.Payments {

@@ -24,7 +24,9 @@ func (c *Console) renewTrust(ctx context.Context) {
 		c.with(func(p *picture) { tooNew = p.source.Protocol > ledger.LatestProtocol })
 		if tooNew || time.Since(trust.AsOf) > trust.SaveEvery() {
 			looking, cancel := context.WithTimeout(ctx, renewWait)
-			_, _, _ = c.lastBlock(looking) // a failure shows once the trust has expired
+			if c.ruleOutOrders(looking) == nil {
+				_, _, _ = c.lastBlock(looking) // a failure shows once the trust has expired
+			}
 			cancel()
 		}
 		trust = c.reader.trusted()

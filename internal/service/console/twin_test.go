@@ -2,6 +2,7 @@ package console
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -24,6 +25,7 @@ type amended struct {
 	shape     testnet.Shape
 	listeners []*net.TCPListener
 	logs      map[int][]*proof.Block // of the validators that have another than the true one
+	rosters   map[int]*ledger.Roster // likewise
 }
 
 func newAmended(t *testing.T) *amended {
@@ -67,7 +69,7 @@ func (a *amended) console(t *testing.T, shown ...[]*ledger.Amendment) *Console {
 		m = mesh.New(mesh.Options{
 			Self: ledger.ValidatorID(id), Key: a.Network.Identities[id], Books: a.State.Books(), Listener: listener, Link: func(wire.Peer, bool) {},
 			Receive: func(from wire.Peer, request wire.Message, _ int) {
-				var answer wire.Message = &wire.Routes{Amendments: a.State.Roster().Amendments, Schedule: a.State.Epoch().Schedule}
+				var answer wire.Message = &wire.Routes{Amendments: cmp.Or(a.rosters[id], a.State.Roster()).Amendments, Schedule: a.State.Epoch().Schedule}
 				blocks, other := a.logs[id]
 				if !other {
 					blocks = a.Blocks
