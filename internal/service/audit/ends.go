@@ -102,6 +102,10 @@ func (a *auditor) endWait(ctx context.Context, short Source) error {
 }
 
 func (a *auditor) missing(from Source) error {
+	if a.report.Position >= *a.Until { // only empty blocks are lacking
+		return fmt.Errorf("%w: %s has every position of %s, but ends at block %d, and that checkpoint is of block %d; end with --until %d, or export the log again with --checkpoints",
+			ErrUnavailable, from, a.To, a.state.Height(), a.to.Height, *a.Until)
+	}
 	problem := fmt.Sprintf("it is missing: the log ends before position %d", *a.Until)
 	return &Fault{Position: a.report.Position + 1, Origin: from.String(), Problem: problem}
 }

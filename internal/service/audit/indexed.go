@@ -1,20 +1,19 @@
 package audit
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Indexed is a raw log that can be read in any order.
+// Indexed is a raw log that can be read in any order. It may be the last copy of the log, so damage hides no block that it has not hit.
 type Indexed struct {
-	file    *File
-	offsets [2][]int64 // of each whole record, in the log and in its seals
+	file       *File
+	raw, seals records
+	last       [2]*proof.Block // that were decoded, by the parity of their heights: each is needed for the one before it too
 }
 
 // OpenIndexed finds the records of a raw log and of its seals. It leaves out a last one that is cut short.
@@ -23,44 +22,50 @@ func OpenIndexed(path string) (*Indexed, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &Indexed{file: file}
-	for i, f := range file.files {
-		if x.offsets[i], err = recordsOf(f); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
+	x := &Indexed{file: file, raw: records{decode: decodeCanonical}, seals: records{decode: decodeVotes}}
+	if err := cmp.Or(x.raw.open(file.files[0]), x.seals.open(file.files[1])); err != nil {
+		return nil, errors.Join(err, file.Close())
+	} else if len(x.raw.sites) == 0 {
+		return nil, errors.Join(fmt.Errorf("%s has no block, or is not what audit --raw writes", path), file.Close())
 	}
 	return x, nil
 }
 
-func recordsOf(f *os.File) (offsets []int64, err error) {
-	size, err := f.Seek(0, io.SeekEnd)
-	var length [4]byte
-	for at := int64(0); err == nil && at+int64(len(length)) <= size; {
-		_, err = f.ReadAt(length[:], at)
-		next := at + int64(len(length)) + int64(binary.BigEndian.Uint32(length[:]))
-		if next > size || length == [4]byte{} {
-			break
-		}
-		offsets, at = append(offsets, at), next
-	}
-	if err == nil && len(offsets) == 0 {
-		err = fmt.Errorf("%s has no block, or is not what audit --raw writes", f.Name())
-	}
-	return offsets, err
-}
-
 // Block returns catchup.ErrFuture beyond the end of both files. Nothing of the block is verified.
 func (x *Indexed) Block(height uint64) (*proof.Block, error) {
-	if height == 0 || height > uint64(max(len(x.offsets[0]), len(x.offsets[1]))) {
+	if height == 0 || height > max(x.raw.top(), x.seals.top()) {
 		return nil, catchup.ErrFuture
 	}
-	var records [2]record
-	for i, f := range x.file.files {
-		if records[i].err = io.EOF; height <= uint64(len(x.offsets[i])) {
-			records[i].data, records[i].err = readRecord(io.NewSectionReader(f, x.offsets[i][height-1], 2*maxRecord))
-		}
+	held, err := x.canonical(height)
+	if err != nil {
+		return nil, err
 	}
-	return decodeBlock(records[0], records[1])
+	b := *held
+	// From protocol 4 on, the next block has this one's votes, and a hash shows that they are undamaged.
+	if next, err := x.canonical(height + 1); err == nil && next.Parent != nil && next.Parent.Hash() == next.Header.ParentVotes && next.Header.Previous == b.Header.Hash() {
+		b.Seal, b.Endorsement = next.Parent.Seal, next.Parent.Endorsement
+		return &b, nil
+	}
+	seal, err := x.seals.read(height, nil)
+	if err != nil {
+		return nil, fmt.Errorf("its seal: %w", err)
+	}
+	b.Seal, b.Endorsement = seal.Seal, seal.Endorsement
+	return &b, nil
+}
+
+// canonical returns a block without its votes. A memo may look like a record, so it prefers the one that the seal names.
+func (x *Indexed) canonical(height uint64) (*proof.Block, error) {
+	slot := &x.last[height%2]
+	if *slot != nil && (*slot).Header.Height == height {
+		return *slot, nil
+	}
+	b, err := x.raw.read(height, func(b *proof.Block) bool {
+		seal, err := x.seals.read(height, nil)
+		return err != nil || seal.Seal.Digest == b.Header.Hash()
+	})
+	*slot = b
+	return b, err
 }
 
 // Close closes the files.

@@ -150,7 +150,7 @@ func (a *auditor) finish() (*Report, error) {
 			return nil, fault
 		}
 	}
-	if err := a.exports.finish(balances, a.authorityNamed, a.State == ""); err != nil {
+	if err := a.exports.finish(balances, a.authorityNamed, a.State == "" && a.Checkpoints == ""); err != nil {
 		return nil, err
 	}
 	if head := a.state.Head(); head != nil {
