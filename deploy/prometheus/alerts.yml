@@ -8,20 +8,29 @@ groups:
       - alert: LogStalled
         # An idle network still seals a heartbeat every second. A validator stands still if its last two samples agree, and all of 40 s.
         # That counts only if no other has lately been seen well ahead of it.
+        # Validators that are all down have seen no seal either: each has failed all its scrapes of 40 s, and at least three.
         expr: >-
           max(
             idelta(tidewater_height[7m]) == 0 unless changes(tidewater_height[40s]) > 0
             and last_over_time(tidewater_height[3m]) + 5 >= scalar(max(last_over_time(tidewater_height[3m])))
           )
+          or max(max_over_time(up{job="tidewater-validator"}[40s]) or up{job="tidewater-validator"}) == 0
+          and min(count_over_time(up{job="tidewater-validator"}[185s]) - sum_over_time(up{job="tidewater-validator"}[185s])) > 2
         for: 20s
         labels: {severity: page}
         annotations:
           summary: None of your validators has seen a seal for a minute.
-          action: Ask another operator whether it is the fleet or your network. After a blackout, follow the guide.
+          action: If they are down, start them. Otherwise ask another operator whether it is the fleet or your network. After a blackout, follow the guide.
 
       - alert: FleetMarginGone
         # Any one validator shows the whole fleet's margin. One that does not know it gives NaN, which max passes over.
-        expr: max(last_over_time(tidewater_fleet_margin[3m])) <= 0
+        # The newest samples decide, or the last word of one that has died would count for three minutes.
+        expr: >-
+          (
+            max(last_over_time(tidewater_fleet_margin[25s])) > -Inf
+            or max(last_over_time(tidewater_fleet_margin[65s])) > -Inf
+            or max(last_over_time(tidewater_fleet_margin[3m]))
+          ) <= 0
         for: 1m
         labels: {severity: page}
         annotations:

@@ -165,3 +165,40 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
       - {expr: 'count by (flow) (ALERTS{alertstate="firing"})', eval_time: 12m30s, exp_samples: [{labels: '{flow="sent_hold"}', value: 1}]}
+
+  - name: the last margin of a validator that has died or is cut off does not delay the page
+    interval: 10s
+    input_series:
+      - {series: 'tidewater_fleet_margin{instance="sound"}', values: 1x8 0x30}
+      - {series: 'tidewater_fleet_margin{instance="dead"}', values: 1x5 stale}
+      - {series: 'tidewater_fleet_margin{instance="cut"}', values: 1x6 NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FleetMarginGone", alertstate="firing"})', eval_time: 2m20s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="FleetMarginGone", alertstate="firing"})', eval_time: 2m30s, exp_samples: [{value: 1}]}
+
+  - name: nor does it if the scrapes are a minute apart
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_fleet_margin{instance="sound"}', values: 1x2 0x10}
+      - {series: 'tidewater_fleet_margin{instance="dead"}', values: 1x2 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FleetMarginGone", alertstate="firing"})', eval_time: 4m10s, exp_samples: [{value: 1}]}
+
+  - name: validators that are all down page within a minute, and one of two does not
+    interval: 10s
+    input_series:
+      - {series: 'up{job="tidewater-validator", instance="a"}', values: 1x5 0x60}
+      - {series: 'up{job="tidewater-validator", instance="b"}', values: 1x29 0x36}
+      - {series: 'tidewater_height{instance="a"}', values: 0+10x5 stale}
+      - {series: 'tidewater_height{instance="b"}', values: 0+10x29 stale}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{severity="page"}[10m])', eval_time: 5m20s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="LogStalled", alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+
+  - name: an only validator may miss two scrapes that are a minute apart, and not three
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater-validator", instance="a"}', values: 1x3 0 0 1x5 0x5}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{severity="page"}[1h])', eval_time: 13m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="LogStalled", alertstate="firing"})', eval_time: 14m30s, exp_samples: [{value: 1}]}

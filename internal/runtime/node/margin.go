@@ -12,7 +12,8 @@ import (
 
 // presence tells from sealed blocks alone who has lately voted, so any one validator can show the whole fleet's margin.
 //
-// A seal stops at a quorum, so it leaves out the slow. A committee's leader reports them too, in each batch. A reserve that is too
+// A seal stops at a quorum, so it leaves out the slow. A committee's leader reports them too, in each batch, and one whose clock keeps it
+// from voting on headers stays out of those reports. A reserve that is too
 // slow for every seal is taken for absent: the margin is then too low, and never too high, unless a leader reports the dead.
 type presence struct {
 	mu     sync.Mutex
@@ -20,6 +21,7 @@ type presence struct {
 	since  int64                        // from when on no block is left out
 	last   proof.Mark
 	now    int64
+	noted  time.Time // when the last block came, by this machine's clock
 	roster *ledger.Roster
 }
 
@@ -36,7 +38,7 @@ func (p *presence) note(b *proof.Block, roster *ledger.Roster) {
 	if p.voted == nil || h.Height != p.last.Height+1 || h.Time-p.now > lately(roster.Genesis.Params) {
 		p.voted, p.since = map[ledger.ValidatorID]int64{}, h.Time
 	}
-	p.last, p.now, p.roster = h.Mark(), h.Time, roster
+	p.last, p.now, p.noted, p.roster = h.Mark(), h.Time, time.Now(), roster
 	if sealers := roster.Former(h.Roster); sealers != nil {
 		for seat, id := range sealers.Fleet {
 			if b.Seal.Signers.Has(seat) || b.Endorsement != nil && b.Endorsement.Signers.Has(seat) {
@@ -54,11 +56,12 @@ func (p *presence) note(b *proof.Block, roster *ledger.Roster) {
 	}
 }
 
-// absent returns those of the fleet who have not voted lately, and how many more it could lose. That is not known at first.
+// absent returns those of the fleet who have not voted lately, and how many more it could lose. That is not known at first, or
+// once no block has come for a while: a validator that is cut off would go on showing the fleet as it was.
 func (p *presence) absent() (ids []ledger.ValidatorID, margin int, known bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.roster == nil {
+	if p.roster == nil || time.Since(p.noted) > time.Duration(lately(p.roster.Genesis.Params)/3) {
 		return nil, 0, false
 	}
 	from := p.now - lately(p.roster.Genesis.Params)
