@@ -48,7 +48,7 @@ type auditCommand struct {
 	Entries  string `group:"Exports" placeholder:"FILE" help:"Write every entry as CSV, with its time and reference: answers to holds and lapses too."`
 	Changes  string `group:"Exports" placeholder:"FILE" help:"Write each opened account, and what each amendment changes, as CSV."`
 	Balances string `group:"Exports" placeholder:"FILE" help:"Write every balance as CSV."`
-	Flows    string `group:"Exports" placeholder:"FILE" help:"Write what processors have paid one another, from which net-positions answers for any period."`
+	Flows    string `group:"Exports" placeholder:"FILE" help:"Write what processors have paid one another, from which settlement answers for any period."`
 	Raw      string `group:"Exports" placeholder:"FILE" help:"Write the log's canonical bytes, and their seals to FILE.seals."`
 
 	From            string        `group:"Stretches" placeholder:"CHECKPOINT" help:"Start at this checkpoint's file, in place of genesis."`
@@ -62,8 +62,18 @@ type auditCommand struct {
 	Net       bool      `group:"Net positions" help:"Print what processors owe one another. The flags below imply it."`
 	NetFrom   uint64    `group:"Net positions" placeholder:"POSITION" help:"The first position to count."`
 	NetTo     uint64    `group:"Net positions" placeholder:"POSITION" help:"The last position to count."`
-	NetSince  time.Time `group:"Net positions" placeholder:"TIME" help:"The first time to count, such as 2030-01-31T17:00:00Z."`
-	NetBefore time.Time `group:"Net positions" placeholder:"TIME" help:"The first time to leave out."`
+	NetSince  dayOrTime `group:"Net positions" placeholder:"TIME" help:"The first time to count: a date in UTC, or a time such as 2030-01-31T17:00:00Z."`
+	NetBefore dayOrTime `group:"Net positions" placeholder:"TIME" help:"The first time to leave out."`
+}
+
+// dayOrTime is an RFC 3339 time, or a date that stands for its start in UTC.
+type dayOrTime struct{ time.Time }
+
+func (d *dayOrTime) UnmarshalText(text []byte) (err error) {
+	if d.Time, err = time.Parse(time.DateOnly, string(text)); err != nil && d.Time.UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither a date such as 2030-01-31 nor a time such as 2030-01-31T17:00:00Z", text)
+	}
+	return nil
 }
 
 func (c *auditCommand) check() error {
@@ -84,7 +94,7 @@ func (c *auditCommand) check() error {
 		return usagef("--genesis needs --key-file to ask validators, or --file to work offline")
 	case c.Follow && len(c.File) > 0:
 		return usagef("--follow reads from validators, not from --file")
-	case c.NetTo > 0 && c.NetFrom > c.NetTo || !c.NetBefore.IsZero() && c.NetSince.After(c.NetBefore):
+	case c.NetTo > 0 && c.NetFrom > c.NetTo || !c.NetBefore.IsZero() && c.NetSince.After(c.NetBefore.Time):
 		return usagef("the range for net positions ends before it starts")
 	case c.LogHash != nil && c.online() && c.Until == nil && c.To == "":
 		return usagef("--log-hash needs --until, or only --file")
@@ -115,7 +125,7 @@ func (c *auditCommand) readsLog() bool {
 }
 
 func (c *auditCommand) netRange() *audit.Range {
-	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince, Before: c.NetBefore}); c.Net || r != (audit.Range{}) {
+	if r := (audit.Range{From: c.NetFrom, To: c.NetTo, Since: c.NetSince.Time, Before: c.NetBefore.Time}); c.Net || r != (audit.Range{}) {
 		return &r
 	}
 	return nil
@@ -143,6 +153,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 			fmt.Fprintln(stderr, err)
 			stderr.Flush() // a reader that is only slow misses no finding
 		}
+		o.CutOff = o.Repeated
 	}
 	if c.Anchor != "" {
 		o.Spare = append(o.Spare, c.Anchor)

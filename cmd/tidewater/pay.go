@@ -25,13 +25,12 @@ type payCommand struct {
 	File         string   `arg:"" help:"A pain.001, or a CSV with the columns key, from, to, amount (in minor units) and optionally reference. It is safe to pay again."`
 	Results      string   `placeholder:"FILE" help:"Where to write each row's result (default: beside the file, with .results.csv added to its name)."`
 	IgnoreColumn []string `placeholder:"NAME" help:"Columns of the CSV that are no part of its payments."`
-	// This takes references such as 100234 beside an amount without quotes. It is off since a person may leave out a cell, and 12,50 would
-	// then pay 12. Turn it on for a file that a program wrote. See journal/one-rule-for-commas.md.
-	FullRows bool `help:"Say that every row of the CSV has all its cells, as when a program wrote it. A number may then stand beside the amount."`
-	Batch    int  `placeholder:"N" help:"The most rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
+	// This takes references such as 100234 beside an amount without quotes. It is off since a person may leave out a cell, so it
+	// needs the total for such an amount. Turn it on for a file that a program wrote. See journal/one-rule-for-commas.md.
+	FullRows bool   `help:"Say that every row of the CSV has all its cells, as when a program wrote it. With --total, a number may then stand beside the amount."`
+	Total    uint64 `placeholder:"SUM" help:"The sum of the amounts in minor units, as the file's writer knows it. Nothing is paid unless they add up to that."`
+	Batch    int    `placeholder:"N" help:"The most rows in one request (default: 4096 of a CSV, 1000 of a pain.001, or 100 if payees must answer)."`
 	gatewayFlags
-
-	reached *api.Caller
 }
 
 func (c *payCommand) Run(ctx context.Context, out *output) error {
@@ -45,7 +44,7 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 	if err := c.checkResults(); err != nil {
 		return usagef("nothing is submitted, since the results could not be written: %w; give another file in --results", err)
 	}
-	caller, err := c.gateway(file.Rows[0].From.Processor, false)
+	caller, err := c.gateway(file.Payer().Processor, false)
 	if err != nil {
 		return err
 	}
@@ -70,15 +69,13 @@ func (c *payCommand) Run(ctx context.Context, out *output) error {
 	return errors.Join(err, c.report(out, summary), failure)
 }
 
-// gateway is caller, but stays with the gateway in --url that has answered.
-func (c *payCommand) gateway(p ledger.ProcessorID, orAny bool) (_ *api.Caller, err error) {
-	if c.reached == nil || c.isLocal() {
-		if c.reached, err = c.caller(p, orAny); err != nil {
-			return nil, err
-		}
-		c.reached.HTTP.Timeout = payfile.Timeout(c.Wait)
+// gateway is caller, with the timeout of a run's requests.
+func (c *payCommand) gateway(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
+	caller, err := c.caller(p, orAny)
+	if err == nil {
+		caller.HTTP.Timeout = payfile.Timeout(c.Wait)
 	}
-	return c.reached, nil
+	return caller, err
 }
 
 func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
@@ -93,7 +90,7 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 		return nil, errors.New("it is a workbook or an archive; save the sheet as CSV UTF-8")
 	}
 	if !bytes.HasPrefix(bytes.TrimLeft(text, "\ufeff\xff\x00 \t\r\n"), []byte("<")) {
-		return payfile.ReadCSV(text, payfile.Layout{Ignored: c.IgnoreColumn, FullRows: c.FullRows}, c.Batch)
+		return payfile.ReadCSV(text, payfile.Layout{Ignored: c.IgnoreColumn, FullRows: c.FullRows, Total: c.Total}, c.Batch)
 	}
 	caller, err := c.gateway(0, true)
 	if err != nil {
@@ -103,7 +100,11 @@ func (c *payCommand) read(ctx context.Context) (*payfile.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return payfile.ReadInitiation(text, directory, c.Batch)
+	file, err := payfile.ResumeInitiation(ctx, caller, c.Wait, text, directory, c.Batch)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.CheckTotal(c.Total)
 }
 
 // checkResults finds out, before anything is paid, whether the results can be written.
@@ -125,6 +126,9 @@ func (c *payCommand) checkResults() error {
 // pay shows its progress every second.
 func (c *payCommand) pay(ctx context.Context, file *payfile.File, caller *api.Caller) error {
 	fmt.Fprintf(stderr, "checked %d rows\n", len(file.Rows))
+	if file.Imminent {
+		fmt.Fprintln(stderr, "some are due within a minute, and are paid then")
+	}
 	done := make(chan error)
 	go func() { done <- file.Pay(ctx, caller, c.Wait) }()
 	for shown := 0; ; {

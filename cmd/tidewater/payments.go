@@ -49,7 +49,8 @@ type gatewayFlags struct {
 	ClientCert string `and:"client" env:"TIDEWATER_CLIENT_CERT" placeholder:"FILE" help:"Your PEM certificate chain, for a gateway that has mutual TLS."`
 	ClientKey  string `and:"client" env:"TIDEWATER_CLIENT_KEY" placeholder:"FILE" help:"That certificate's PEM key."`
 
-	madeKeys bool // that only this process knows
+	madeKeys bool        // that only this process knows
+	reached  *api.Caller // of --url, which stays with the gateway that has answered
 }
 
 func (f *gatewayFlags) newKey() ledger.Key {
@@ -61,6 +62,9 @@ func (f *gatewayFlags) isLocal() bool { return f.URL == "" || f.Dir != "" }
 
 // caller returns the way to a processor's gateway. With orAny, any gateway of a local network will do.
 func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, error) {
+	if f.reached != nil {
+		return f.reached, nil
+	}
 	caller := &api.Caller{URL: f.URL, Token: f.Token, HTTP: &http.Client{Timeout: f.Wait + 10*time.Second, CheckRedirect: f.checkRedirect}}
 	if f.CA != "" || f.ClientCert != "" {
 		secure, err := certificate.ForClient(f.CA, f.ClientCert, f.ClientKey)
@@ -80,7 +84,7 @@ func (f *gatewayFlags) caller(p ledger.ProcessorID, orAny bool) (*api.Caller, er
 				return nil, err
 			}
 		}
-		caller.URL, caller.Standbys = urls[0], urls[1:]
+		caller.URL, caller.Standbys, f.reached = urls[0], urls[1:], caller
 		return caller, nil
 	}
 	manifest, err := cmp.Or(f.Dir, devnet.DefaultDir).ReadManifest()
@@ -373,7 +377,7 @@ func (c *statusCommand) Run(ctx context.Context, out *output) error {
 		standing = "not current"
 	}
 	if h.Suspended {
-		standing += "\nsuspended  it can neither be paid nor pay another processor"
+		standing += "\nsuspended  it can neither be paid nor pay anyone but the authority"
 	}
 	return out.print(h, "processor  %d, with %d accounts\nnetwork    %s\nstate      %s, in generation %d\nposition   %d, and events up to %d\npending    %d\nlog's time %s, which is %s",
 		h.Processor, h.Accounts, h.Network, h.State, h.Generation, h.Position, h.EventPosition, h.Pending, h.Time.Format(time.RFC3339), standing)

@@ -175,7 +175,7 @@ groups:
         expr: last_over_time(tidewater_gateway_suspended[3m]) == 1
         labels: {severity: page}
         annotations:
-          summary: The processor of {{ $labels.instance }} is suspended, so it can neither be paid nor pay another processor.
+          summary: The processor of {{ $labels.instance }} is suspended, so it can neither be paid nor pay anyone but the authority.
           action: Ask the operators why. Only they can reinstate it.
 
       - alert: DirectoryUnusable

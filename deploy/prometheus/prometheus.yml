@@ -11,11 +11,12 @@ scrape_configs:
       - targets: ["127.0.0.1:8400"] # each validator's `http` setting
 
   - job_name: tidewater-gateway
-    # A gateway with --tls-cert, as production needs, answers only in TLS. Without these lines it counts as down.
-    # scheme: https
+    scheme: https # a gateway with --tls-cert, as production needs, answers nothing else
     # tls_config:
-    #   ca_file: ca.pem        # if the system does not trust its certificate
-    #   cert_file: client.pem  # these two with --tls-client-ca
+    #   ca_file: ca.pem       # if the system does not trust the gateways' certificates
+    #   cert_file: client.pem # these two for --tls-client-ca
     #   key_file: client.key
     static_configs:
-      - targets: ["127.0.0.1:8700"]
+      - targets: [] # each gateway that has TLS, by the name in its certificate
+      - targets: ["127.0.0.1:8700"] # each that has none, such as that of `tidewater dev`
+        labels: {__scheme__: http}

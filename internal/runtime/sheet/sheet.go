@@ -56,6 +56,9 @@ func NewStrict(text []byte, names []string, required int) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	if bytes.Contains(text, []byte("\r\r\n")) { // as when a program that ends its lines in CRLF writes in Windows' text mode
+		text = bytes.ReplaceAll(text, []byte("\r\r\n"), []byte("\r\n"))
+	}
 	return (&Table{names: names, required: required, text: text}).open(bytes.NewReader(text))
 }
 
@@ -107,9 +110,9 @@ func (t *Table) begin(line string, rest io.Reader) error {
 	return err
 }
 
-// isTitle reports whether some cells are too few even for a row that lacks one.
+// isTitle reports whether some cells are only one, or too few even for a row that lacks one.
 func (t *Table) isTitle(cells []string) bool {
-	return len(slices.DeleteFunc(cells, isEmpty)) < t.required-1
+	return len(slices.DeleteFunc(cells, isEmpty)) < max(t.required-1, 2)
 }
 
 // checkTitles reads the lines above a strict table's heading again, since only that shows the separator.

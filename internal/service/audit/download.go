@@ -28,7 +28,7 @@ type SavedCheckpoint struct {
 func (n *Network) SaveCheckpoint(ctx context.Context, trust proof.Trust, folder string) (*SavedCheckpoint, error) {
 	n.forgetClaims(trust)
 	n.learn(trust.Roster)
-	if err := n.surveyPatiently(ctx, false); err != nil {
+	if err := n.surveyPatiently(ctx); err != nil {
 		return nil, err
 	}
 	leading, _ := n.provedHeads()

@@ -47,7 +47,7 @@ func (a *auditor) replay(ctx context.Context) error {
 		var ended shortLog
 		fault := new(Fault)
 		switch {
-		case a.done() && (err == nil || errors.Is(err, errSurveyDue) || errors.Is(err, errSurveyed)):
+		case a.done() && (err == nil || errors.Is(err, errSurveyDue) || errors.Is(err, errSurveyed) || a.Follow && errors.Is(err, ErrUnavailable)):
 		case errors.As(err, &fault) && fault.source != nil && fault.source.Reject(fault.Origin):
 			a.report.Warnings = append(a.report.Warnings, fault.Error())
 		case errors.As(err, &fault) && fault.source != nil && a.network != nil: // the blocks before it may be the ones that are not of the log
@@ -55,7 +55,10 @@ func (a *auditor) replay(ctx context.Context) error {
 				return cmp.Or(a.checkReadKept(), err)
 			}
 			return err
-		case errors.Is(err, errSurveyDue):
+		case errors.Is(err, errSurveyDue), a.Follow && errors.Is(err, ErrUnavailable):
+			if errors.Is(err, ErrUnavailable) {
+				a.complain(err)
+			}
 			if err := a.survey(ctx); err != nil {
 				return err
 			}
@@ -196,16 +199,31 @@ func (a *auditor) survey(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := a.network.surveyPatiently(ctx, a.Follow); err != nil {
-			return err
-		} else if err := a.weighSurvey(); err != nil {
-			return err
-		} else if a.network.informed() || a.makesDoWithSurvivors() {
-			a.surveyed = time.Now()
-			return nil
-		} else if !a.Follow && time.Now().After(giveUp) {
-			return errUninformed
+		failure := a.network.surveyPatiently(ctx)
+		if failure == nil {
+			if err := a.weighSurvey(); err != nil {
+				return err
+			} else if a.network.informed() || a.makesDoWithSurvivors() {
+				a.surveyed = time.Now()
+				return nil
+			} else if time.Now().Before(giveUp) {
+				continue
+			}
+			failure = errUninformed
 		}
+		if !a.Follow || !errors.Is(failure, ErrUnavailable) {
+			return failure
+		}
+		a.complain(failure)
+		giveUp = time.Now().Add(a.Patience)
+	}
+}
+
+// complain says why a follower gets nowhere. It goes on all the same, since no validator can prove that the outage will last.
+func (a *auditor) complain(why error) {
+	a.cutOff = fmt.Errorf("the audit is held up after position %d, and keeps trying: %w", a.report.Position, why)
+	if a.CutOff != nil {
+		a.CutOff(a.cutOff)
 	}
 }
 
@@ -341,6 +359,8 @@ func (a *auditor) retiredKeys(ahead *head) error {
 func (a *auditor) endFollowing(ctx context.Context) error {
 	if a.network == nil {
 		return nil
+	} else if a.cutOff != nil {
+		a.report.Warnings = append(a.report.Warnings, "the log may go further: "+a.cutOff.Error())
 	}
 	if !a.network.heardCurrent() && (a.network.survey(context.WithoutCancel(ctx)) != nil || !a.network.heardCurrent()) {
 		return errors.New("it was interrupted before it heard a validator that has reached the present")

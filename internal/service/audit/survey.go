@@ -274,10 +274,10 @@ func (n *Network) candidates() (all []contact) {
 	return all
 }
 
-// surveyPatiently repeats a survey until somebody answers. If forever is set, it outlasts any outage.
-func (n *Network) surveyPatiently(ctx context.Context, forever bool) error {
+// surveyPatiently repeats a survey until somebody answers.
+func (n *Network) surveyPatiently(ctx context.Context) error {
 	for deadline := time.Now().Add(n.Patience); ; {
-		if err := n.survey(ctx); !errors.Is(err, ErrUnavailable) || !forever && time.Now().After(deadline) {
+		if err := n.survey(ctx); !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
 			return err
 		}
 		if err := sleep(ctx, pollEvery); err != nil {

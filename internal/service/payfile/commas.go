@@ -42,11 +42,11 @@ func (l Layout) checkCommas(table *sheet.Table) error {
 	if l.FullRows && table.Short() {
 		return errors.New("it leaves out a cell, though --full-rows says that no row does; check every row, and give each all its cells")
 	}
-	if l.FullRows || !table.HasCommas() {
+	if l.FullRows && l.Total != 0 || !table.HasCommas() {
 		return nil
 	}
 	name, side, found := reading{table: table}.findDoubt()
-	if !found {
+	if !found || l.FullRows && name != amountColumn { // a total would not show that
 		return nil
 	}
 	cures := "save the file with semicolons or tabs"
@@ -58,10 +58,12 @@ func (l Layout) checkCommas(table *sheet.Table) error {
 	cell, _ := table.Beside(name, 0)
 	next, _ := table.Beside(name, side)
 	doubt := "may be one number or two cells; if it is one, write only its digits; if two"
+	flags := "--full-rows and its --total"
 	if name != amountColumn {
+		flags = "--full-rows"
 		doubt = fmt.Sprintf("may be two cells, or a stray comma may have split or moved the %s; if one has, remove it; if not", nouns[name])
 	}
-	return fmt.Errorf("%.90q %s, %s; or give --full-rows if a program wrote the file, with every cell of every row", join(cell, next, side, ","), doubt, cures)
+	return fmt.Errorf("%.90q %s, %s; or give %s if a program wrote the file, with every cell of every row", join(cell, next, side, ","), doubt, cures, flags)
 }
 
 // reading is a table's last row, as if some more of its columns were in quotes.

@@ -10,10 +10,10 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 )
 
-func amountsOf(text string) ([]int64, error) { return amountsIn(text, false) }
+func amountsOf(text string) ([]int64, error) { return amountsIn(text, false, 0) }
 
-func amountsIn(text string, fullRows bool) (amounts []int64, _ error) {
-	file, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"note", "unit"}, FullRows: fullRows}, 0)
+func amountsIn(text string, fullRows bool, total int64) (amounts []int64, _ error) {
+	file, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"note", "unit"}, FullRows: fullRows, Total: uint64(total)}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -73,13 +73,13 @@ func checkCommas(t *testing.T, d drawn) (taken bool) {
 	}
 	for at := from; at <= len(text); at++ {
 		slipped := text[:at] + "," + text[at:]
-		for _, fullRows := range slices.Compact([]bool{false, d.full}) {
-			if got, err := amountsIn(slipped, fullRows); err == nil && !slices.Equal(got, []int64{d.amount}) {
-				t.Fatalf("%q pays %v and not %d; with full rows: %v", slipped, got, d.amount, fullRows)
+		for i, total := range []int64{0, 0, d.amount} { // a row may be called full that is not
+			if got, err := amountsIn(slipped, i > 0, total); err == nil && !slices.Equal(got, []int64{d.amount}) {
+				t.Fatalf("%q pays %v and not %d; with full rows: %v", slipped, got, d.amount, i > 0)
 			}
 		}
 	}
-	if got, err := amountsIn(text, true); (err == nil) != d.full || d.full && got[0] != d.amount {
+	if got, err := amountsIn(text, true, d.amount); (err == nil) != d.full || d.full && got[0] != d.amount {
 		t.Fatalf("with full rows, %q gives %v, %v", text, got, err)
 	}
 	got, err := amountsOf(text)
@@ -162,7 +162,7 @@ func TestAnAmbiguousRowIsRefusedWithCuresThatWork(t *testing.T) {
 			t.Errorf("%q gives %v, %v", quoted, got, err)
 		}
 		for cured, fullRows := range map[string]bool{plain: true, strings.ReplaceAll(plain, ",", ";"): false} {
-			if got, err := amountsIn(cured, fullRows); err != nil || got[0] != 12 {
+			if got, err := amountsIn(cured, fullRows, 12*int64(strings.Count(cured, "\n")-1)); err != nil || got[0] != 12 {
 				t.Errorf("%q gives %v, %v", cured, got, err)
 			}
 		}

@@ -45,6 +45,8 @@ type Layout struct {
 	Ignored []string
 	// FullRows says that no row leaves out a cell. A comma too many then always shows in a row's width.
 	FullRows bool
+	// Total, unless it is zero, is the sum of the amounts. Only that shows that a row is full whose amount has a number beside it.
+	Total uint64
 }
 
 // ReadCSV reads and checks a whole table. A request will have up to batch rows, unless that is zero.
@@ -87,6 +89,9 @@ func ReadCSV(text []byte, layout Layout, batch int) (*File, error) {
 	}
 	if len(found) > 0 || len(f.Rows) == 0 {
 		return nil, cmp.Or(found.err(), errors.New("there are no rows under a heading such as key,from,to,amount"))
+	}
+	if err := f.CheckTotal(layout.Total); err != nil {
+		return nil, err
 	}
 	f.first = leastWelcome(f.Rows)
 	f.request = func(start, end int) (sender, int) {

@@ -12,7 +12,7 @@ func (f *File) checkLimits(limits *api.TokenLimits) error {
 	var found faults
 	for i := 0; limits != nil && i < len(f.Rows) && !found.full(); i++ {
 		row := &f.Rows[i]
-		if p := cmp.Or(limits.CheckAccount(row.From), limits.CheckAmount(row.Amount)); p != nil {
+		if p := cmp.Or(limits.CheckAccount(row.From), limits.CheckAmount(row.Amount)); p != nil && !row.unroutable {
 			found = append(found, fmt.Errorf("line or transaction %d pays %d from %s, but %w", row.Line, row.Amount, row.From, p))
 		}
 	}

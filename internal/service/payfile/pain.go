@@ -20,6 +20,27 @@ func Directory(ctx context.Context, c *api.Caller, wait time.Duration) (*api.Dir
 
 // ReadInitiation checks a whole pain.001 as a gateway with a directory would. A request will have up to batch rows, unless that is zero.
 func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, error) {
+	return readInitiation(text, directory, batch, func(*iso20022.File, int, int) ([]Row, error) { return nil, nil })
+}
+
+// ResumeInitiation is ReadInitiation, but takes a row that can no longer be routed if the log has it already.
+func ResumeInitiation(ctx context.Context, c *api.Caller, wait time.Duration, text []byte, directory *api.Directory, batch int) (*File, error) {
+	return readInitiation(text, directory, batch, func(whole *iso20022.File, start, end int) (rows []Row, err error) {
+		for ; ; end = (start + end) / 2 {
+			part, count := whole.Part(start, end)
+			rows = make([]Row, count)
+			err = persist(ctx, c, wait, func() error { return message{rows, part, onlyLogged}.send(ctx, c, min(watchEvery, wait)) })
+			if !api.IsTooLarge(err) || count == 1 {
+				return rows, err
+			}
+		}
+	})
+}
+
+const onlyLogged = "&only_logged=true"
+
+// readInitiation is given a function that returns what the log has of some rows, or of the first of them.
+func readInitiation(text []byte, directory *api.Directory, batch int, inLog func(whole *iso20022.File, start, end int) ([]Row, error)) (*File, error) {
 	scheme := iso20022.Scheme{Currency: iso20022.Currency{Code: directory.Currency, Digits: directory.Digits}, Directory: iso20022.Directory{}}
 	for _, bank := range directory.Banks {
 		scheme.Directory[bank.BIC] = bank.Account
@@ -30,6 +51,8 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 	}
 	f := &File{Rows: make([]Row, len(whole.Transactions)), batch: min(cmp.Or(batch, iso20022.MaxTransactions), iso20022.MaxTransactions)}
 	var found faults
+	var logged []Row // from the row at loggedFrom on
+	loggedFrom, first := 0, (*Row)(nil)
 	for i := 0; i < len(f.Rows) && !found.full(); i++ {
 		t, r := &whole.Transactions[i], &f.Rows[i]
 		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
@@ -38,13 +61,28 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 			f.timeLimit = cmp.Or(time.Duration(directory.TimeLimit)*time.Millisecond, ledger.DefaultTimeLimit)
 			f.batch = min(f.batch, cmp.Or(batch, usualWave))
 		}
+		f.Imminent = f.Imminent || t.Imminent
+		if t.Fault != nil && t.Identified && (t.FromRouted || t.ToRouted) {
+			if i >= loggedFrom+len(logged) {
+				var err error
+				if logged, err = inLog(whole, i, min(i+iso20022.MaxTransactions, len(f.Rows))); err != nil {
+					return nil, fmt.Errorf("transaction %d: %w; the gateway does not say whether it was paid before: %w", r.Line, t.Fault, err)
+				}
+				loggedFrom = i
+			}
+			if r.unroutable = len(logged) > 0 && logged[i-loggedFrom].Position != 0; r.unroutable {
+				continue
+			}
+		}
 		if t.Fault != nil && t.PaddedAccount && t.Derived {
 			found = append(found, fmt.Errorf("transaction %d: %w; if this file was ever sent before, first look up what it paid, "+
 				"since a release that took the space would have paid it under another key", r.Line, t.Fault))
 		} else if t.Fault != nil {
 			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, t.Fault))
-		} else if err := r.checkAccounts(&f.Rows[0]); err != nil && whole.Transactions[0].Fault == nil {
+		} else if err := r.checkAccounts(cmp.Or(first, r)); err != nil {
 			found = append(found, fmt.Errorf("transaction %d: %w", r.Line, err))
+		} else {
+			first = cmp.Or(first, r)
 		}
 	}
 	if len(found) > 0 {
@@ -62,7 +100,7 @@ func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, er
 			return message{f.Rows[from : from+count], text, query}.send, from + count - start
 		}
 	}
-	f.request, f.inquiry = part(""), part("&only_logged=true")
+	f.request, f.inquiry = part(""), part(onlyLogged)
 	return f, nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,7 @@ type Row struct {
 	// An account that is routed is that of today's directory, and an earlier run may have paid by another.
 	fromRouted, toRouted bool
 	held                 bool // until its payee answers
+	unroutable           bool // by today's directory, so its accounts are not known
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64
@@ -43,6 +46,8 @@ type File struct {
 	Rows []Row
 	// Earlier has the names under which earlier runs may have saved their results.
 	Earlier []string
+	// Imminent says that a row is due within a minute. It stays pending until then.
+	Imminent bool
 
 	batch     int           // the most rows in one request
 	first     int           // the row with which the first request begins
@@ -60,6 +65,11 @@ type File struct {
 // sender submits some rows, and notes in each what the gateway knows by the end of a wait.
 type sender func(ctx context.Context, c *api.Caller, wait time.Duration) error
 
+// Payer returns an account that the file pays from, if any is known.
+func (f *File) Payer() ledger.Account {
+	return f.Rows[max(0, slices.IndexFunc(f.Rows, func(r Row) bool { return !r.unroutable }))].From
+}
+
 // Answered returns how many rows are final. It may be called during Pay.
 func (f *File) Answered() int { return int(f.answered.Load()) }
 
@@ -69,6 +79,9 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 		return err
 	}
 	r := &run{File: f, caller: c, patience: newPatience(c, wait), window: firstWindow, longestPause: wait}
+	if f.Imminent {
+		r.patience.notBefore = time.Now().Add(time.Minute)
+	}
 	if f.timeLimit != 0 {
 		return r.payInWaves(ctx)
 	}
@@ -119,7 +132,7 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 	if err != nil || !now.Current {
 		return err
 	}
-	if payer := f.Rows[0].From; payer.Processor != now.Processor {
+	if payer := f.Payer(); payer.Processor != now.Processor && slices.ContainsFunc(f.Rows, func(r Row) bool { return !r.unroutable }) {
 		return fmt.Errorf("the file pays from %s, but the gateway is processor %d's; give the --url and --token of processor %d", payer, now.Processor, payer.Processor)
 	}
 	f.began = &now.Position
@@ -132,6 +145,18 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 func isCode(err error, code api.Code) bool {
 	problem, refused := errors.AsType[*api.Problem](err)
 	return refused && problem.Code == code
+}
+
+// CheckTotal compares the amounts with the sum that their writer gives, unless that is zero.
+func (f *File) CheckTotal(total uint64) error {
+	var sum ledger.Money
+	for i := range f.Rows {
+		sum.Add(f.Rows[i].Amount)
+	}
+	if total != 0 && sum.String() != strconv.FormatUint(total, 10) {
+		return fmt.Errorf("the amounts add up to %s, and not to the --total of %d; a row may be missing, or a comma may have split an amount", sum, total)
+	}
+	return nil
 }
 
 // faults gathers what is wrong with a file, so that one run shows more than the first.

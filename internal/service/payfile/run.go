@@ -35,19 +35,21 @@ type patience struct {
 	wait   time.Duration
 	since  time.Time
 	tried  []string
+	// notBefore is when the last row is due. No time counts until then.
+	notBefore time.Time
 }
 
 func newPatience(c *api.Caller, wait time.Duration) *patience {
-	return &patience{c, wait, time.Now(), []string{c.Gateway()}}
+	return &patience{caller: c, wait: wait, since: time.Now(), tried: []string{c.Gateway()}}
 }
 
-func (p *patience) renew() { *p = *newPatience(p.caller, p.wait) }
+func (p *patience) renew() { p.since, p.tried = time.Now(), []string{p.caller.Gateway()} }
 
 func (p *patience) spent() bool {
 	if gateway := p.caller.Gateway(); !slices.Contains(p.tried, gateway) {
 		p.since, p.tried = time.Now(), append(p.tried, gateway)
 	}
-	return time.Since(p.since) >= p.wait
+	return min(time.Since(p.since), time.Since(p.notBefore)) >= p.wait
 }
 
 // lasting reports whether a gateway would refuse the same request again.

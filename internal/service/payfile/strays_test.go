@@ -10,9 +10,13 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 )
 
-// paymentsOf gives all that a file's rows say but their references.
+// paymentsOf gives all that a file's rows say but their references. One that is called full adds up to 950.
 func paymentsOf(text string, fullRows bool) (payments []string, _ error) {
-	file, err := payfile.ReadCSV([]byte(text), payfile.Layout{Ignored: []string{"note", "unit"}, FullRows: fullRows}, 0)
+	layout := payfile.Layout{Ignored: []string{"note", "unit"}, FullRows: fullRows}
+	if fullRows {
+		layout.Total = 950
+	}
+	file, err := payfile.ReadCSV([]byte(text), layout, 0)
 	if err != nil {
 		return nil, err
 	}
