@@ -450,3 +450,15 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1001: under protocol 5, a forwarded closure kept other payments pending](bug-1001-a-forwarded-closure-spoilt-a-bundle.md)
 - [1021: while another processor was suspended, a Go feed began again at genesis](bug-1021-a-feed-began-again-at-genesis.md)
 - [1022: after a failover, `tidewater statement --before` fell short of its `as_of`](bug-1022-a-statement-fell-short-of-its-time.md)
+- [1047: an audit refused the checkpoint of a restart order's own block](bug-1047-checkpoint-at-an-order-is-refused.md)
+- [811: one bad sector hid the rest of an export from `node import`](bug-811-one-bad-sector-hides-an-export.md)
+- [832: a stretch named a bad position in a sound export](bug-832-sound-export-has-a-bad-position.md)
+- [837: a console showed a payment that an order had given up](bug-837-console-shows-a-lost-payment.md)
+- [848: after a restart order, two liars stopped a restoring validator](bug-848-two-liars-stop-a-restoration.md)
+- [854: the page for a fleet with no margin was silenced or late](bug-854-the-margin-does-not-page.md)
+- [860: `pay` could not finish a file after a bank had left, or if it was due in 50 s](bug-860-pay-cannot-finish.md)
+- [867: a following audit whose key was removed said nothing](bug-867-removed-auditor-follows-in-silence.md)
+- [870: a step of the manual was refused, TLS gateways paged, and the package had dead links](bug-870-the-manual-does-not-work-as-written.md)
+- [871: ordinary files were refused, and `return` waited twice for a frozen gateway](bug-871-ordinary-files-are-refused.md)
+- [872: nothing paged an operator whose validators were all down](bug-872-no-page-while-all-are-down.md)
+- [893: with `--full-rows`, a short row paid 12 for `12,50`](bug-893-full-rows-pays-a-split-amount.md)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"path/filepath"
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -78,5 +79,21 @@ func TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions(t *testing.T
 	damaged[payload+1] ^= 1
 	if f := log.auditUnder(t, order, string(damaged), log.seals); f.Position != begins+1 {
 		t.Errorf("damage to the transfer at %d gives %v", begins+1, f)
+	}
+}
+
+func TestAStretchStartsAtTheCheckpointThatAnOrderKeepsLast(t *testing.T) {
+	first := history(testnet.Shape{EpochRounds: 4}, 3)
+	for first.State.Head().Header.Checkpoint.Height == 0 {
+		first.Seal()
+	}
+	s, _ := first.Restarted(first.State.Head().Header.Checkpoint.Height)
+	s.Seal(s.Writer(0).Bundle(testnet.Transfer(1, "0:1", "1:1", 5)))
+	whole, stretch := options(s), options(s)
+	whole.Checkpoints = t.TempDir()
+	want := run(t, whole)
+	saved, _ := filepath.Glob(filepath.Join(whole.Checkpoints, "*"+checkpointSuffix))
+	if stretch.From = saved[0]; run(t, stretch).LogHash != want.LogHash {
+		t.Error("the stretch ends in another log")
 	}
 }

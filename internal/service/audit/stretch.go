@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -109,8 +111,17 @@ func (a *auditor) checkSealed(ctx context.Context) error {
 	}
 	var sealed proof.Checkpoint
 	err = a.takeBlock(ctx, m.Height+1, func(b *proof.Block) error {
+		sealer := chain.RosterOf(latest, &b.Header)
+		if len(b.Order) > 0 { // the checkpoint's own block is the last that a restart order keeps
+			inForce := cmp.Or(latest.Former(b.Order[0].Previous), latest)
+			ordered, err := inForce.Follow(a.Scheme, slices.Concat(inForce.Amendments, b.Order))
+			if err != nil {
+				return err
+			}
+			sealer = ordered
+		}
 		sealed = b.Header.Checkpoint
-		return b.Verify(a.Scheme, chain.RosterOf(latest, &b.Header))
+		return b.Verify(a.Scheme, sealer)
 	})
 	if err == nil && sealed != m.Checkpoint() {
 		return fmt.Errorf("it is not the checkpoint that block %d seals", m.Height+1)
