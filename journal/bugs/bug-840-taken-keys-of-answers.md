@@ -20,8 +20,9 @@ Gateways need not agree on them, since the log ends a hold once. The gateway's o
 | A deposit's, and those of `TxId`, `RtrId` and `CxlId` | Nobody can foresee them |
 | A sign | The log is searched for its deposit: [895](bug-895-taken-signs.md) |
 | A mark | The chain goes without it |
+| A mark under a tagger that is lost for good | It kept that payment, return or recall `PDNG` for ever. It now counts only if it is logged before the next key's deposit. An earlier one may hide a true copy, even a rejected one that no history has, so it still counts |
 | A UETR, and on a network from before protocol 6 the plain hash of an identifier | That identifier is spent, as it would be by a message of the same caller |
 
-**Test.** `TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer`.
+**Tests.** `TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer` and `TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment`.
 
 **Cost.** None unless a key is taken, and then one slot's time.

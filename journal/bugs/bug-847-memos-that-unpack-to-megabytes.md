@@ -17,4 +17,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Tests.** `TestAMemoUnpacksToLittleWhoeverWroteIt`, `TestLongAnswersLeaveAReportThatCanBeRead` and `TestPagesEndAtTheirBytesAndLoseNothing`.
 A new gateway refuses the messages of the tester's scripts, so their replacements give the hostile bank a gateway of 5151f1b8.
 
-**Cost.** One more walk of each memo's elements. A page may have fewer lines than its limit.
+**Cost.** One more walk of each memo's elements. Three alternate runs on a busy machine did not show it: `BenchmarkPayer` took 5.0 to 6.5 ms before and 4.4 to 6.8 after, and `BenchmarkPayee` 3.3 to 3.7 and 3.5 to 4.5.
+A page may have fewer lines than its limit.

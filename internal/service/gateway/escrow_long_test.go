@@ -225,6 +225,31 @@ func TestATakenSignStopsMessagesOnlyIfADepositStandsBehindIt(t *testing.T) {
 	}
 }
 
+// The lost key has no deposit, so only marks could show what it has paid.
+func TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	key, err := keyfile.Load(b.Dir.ProcessorKey(0))
+	must(t, err)
+	lost, err := keys.MemoKeysOf(key)
+	must(t, err)
+	takeMark := func(account int) (payment string) {
+		taken := transfer(0, fmt.Sprint("0:", account), fmt.Sprint("1:", account), 1)
+		visible := ledger.Entry{From: taken.From, To: taken.To, Amount: 1000, Reference: fmt.Sprint("E-", account)}
+		taken.Key = iso20022.KeyLike(ledger.Key{}, canon.Sum("message-mark", new(lost[0].Public())[:], visible.Append(nil)))
+		want(t, "the taken key", pay(t, b.payer, taken)[0].Status, api.Committed)
+		return pacs008(credit(account, tag("TxId", account), "1", ""))
+	}
+	early := takeMark(1)
+	b.loseAll(t)
+	want(t, "a payment whose mark was taken in that key's time", b.send(t, b.payer, early).statuses(), "PDNG NARR")
+	late := takeMark(2)
+	b.Run("rotate-key", "--wait=2m").Must(t)
+	hold := b.begin(t, b.payer, late)
+	resolve(t, b.payee, answerTo(hold, hold, "accept"))
+	want(t, "one whose mark was taken since", b.send(t, b.payer, late).statuses(), "ACSC")
+}
+
 // A standby sends nothing before it has a generation, so the stall keeps the thief's payment there until it is withdrawn.
 func TestAWithdrawnPaymentLeavesNoDepositWithoutItsSign(t *testing.T) {
 	t.Parallel()

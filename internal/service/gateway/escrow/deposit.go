@@ -1,8 +1,10 @@
 package escrow
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"math"
 	"slices"
 	"time"
 
@@ -87,6 +89,29 @@ func (s *Service) Deposit(ctx context.Context) (allLogged bool, _ error) {
 		return allLogged, nil
 	}
 	return false, s.submit(entries)
+}
+
+// LostBy returns a position after which no gateway has logged anything under some lost memo keys, or the greatest if it knows none.
+// That is the first deposit of a later key under that key's own wrapper, which is made only while the key is in force.
+func (s *Service) LostBy(ctx context.Context, lost []keys.MemoPublic) (uint64, error) {
+	own, err := s.Client.OwnMemoKeys()
+	if err != nil {
+		return math.MaxUint64, err
+	}
+	all, authorities := s.Client.MemoKeys(s.Processor), distinct(s.Client.MemoKeys(ledger.Authority))
+	last := slices.IndexFunc(all, func(public keys.MemoPublic) bool { return slices.Contains(lost, public) })
+	var deposits []ledger.Key
+	for _, key := range own {
+		if public := key.Public(); last >= 0 && slices.Contains(all[:last], public) && !slices.Contains(all[last:], public) {
+			deposits = append(deposits, depositKeys(public, s.wrappersOf(key, s.Processor, authorities...))...)
+		}
+	}
+	known, err := s.Client.Known(ctx, deposits...)
+	first := uint64(math.MaxUint64)
+	for _, deposit := range known {
+		first = min(first, cmp.Or(deposit.Position, first))
+	}
+	return first, err
 }
 
 // submit repeats an entry that is dropped, as a sign is when it waits behind a caller's entry and that is withdrawn.

@@ -58,10 +58,12 @@ func (x *exchange) lookUp(ctx context.Context, indexes []int, told records) erro
 	if err != nil {
 		return err
 	}
-	named := make([]names, len(indexes))
+	named, err := x.namesOf(overtime, n, indexes)
+	if err != nil {
+		return err
+	}
 	var wanted []ledger.Key
-	for k, i := range indexes {
-		named[k] = n.of(&x.transactions[i])
+	for k := range named {
 		wanted = append(wanted, named[k].all()...)
 	}
 	known, err := x.Client.Known(overtime, wanted...)

@@ -130,14 +130,17 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	} else if err != nil {
 		return err
 	}
+	named, err := x.namesOf(overtime, n, indexes)
+	if err != nil {
+		return err
+	}
 	const usualChain = 3 // a mark, a TxId and the payment
 	entries := make([]ledger.Entry, 0, usualChain*len(indexes))
 	ends, verdicts := make([]int, len(indexes)), make([]verdict, len(indexes))
 	for k, i := range indexes {
 		t := &x.transactions[i]
-		m := n.of(t)
 		verdicts[k] = decide(t, &x.facts[i])
-		entries = m.appendChain(entries, x.Processor, t, verdicts[k], n.era)
+		entries = named[k].appendChain(entries, x.Processor, t, verdicts[k], n.era)
 		if ends[k] = len(entries) - 1; verdicts[k].action == submitItself {
 			x.memos.Encrypt(&entries[ends[k]], t.Entry.To.Processor, t.Details.Encode(), t.Identity())
 		}
