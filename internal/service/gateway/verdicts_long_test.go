@@ -281,3 +281,40 @@ func TestAGatewayThatIsCutOffCallsNoMessageInvalid(t *testing.T) {
 		}
 	})
 }
+
+// Bank 1 passes payments on with their identifiers, and at times with the position or the MsgId that they came with.
+func TestAPaymentThatIsPassedOnIsNotTakenForTheOneThatCame(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}
+		for i, c := range []struct{ to, dinars, status string }{
+			{"0:9999", "1", "RJCT AC01"}, {"0:5", "1.0001", "RJCT AM12"}, {"0:5", "1", "PDNG"}, {"", "1", "PDNG AG09"},
+		} {
+			for _, byMsgID := range []bool{false, true} {
+				uetr, came := b.settle(t, i, "1")
+				ids, id, position := tag("UETR", uetr)+tag("ClrSysRef", came), "M-2", tag("ClrSysRef", came)
+				if byMsgID {
+					ids, id, position = tag("UETR", uetr), fmt.Sprint("TIDEWATER-", came), ""
+				}
+				onward := pacs008(strings.NewReplacer(">0:", ">1:", fmt.Sprint(">1:", i), ">"+c.to).Replace(credit(i, ids, c.dinars, "")))
+				onward = strings.Replace(onward, document(onward).all("MsgId"), id, 1)
+				group := tag("OrgnlGrpInf", tag("OrgnlMsgId", id)+tag("OrgnlMsgNmId", "pacs.008.001.08")) + tag("OrgnlUETR", uetr)
+				wanted := c.status
+				if c.to != "" {
+					report, _ := b.exchange(t, b.payee, messages+"?wait=3s", []byte(onward))
+					want(t, "the payment that is passed on", report.statuses(), c.status)
+				}
+				if byMsgID && c.to == "" { // it is all that an inquiry about the first would say
+					continue
+				} else if byMsgID {
+					wanted = "PDNG AG09"
+				}
+				want(t, "an inquiry that quotes it", b.send(t, b.payee, pacs028(t, group+position)).statuses(), wanted)
+				want(t, "one about the first", b.send(t, b.payee, pacs028(t, tag("ClrSysRef", came))).statuses(), "ACSC")
+				if c.status == "PDNG" {
+					recall := sample(t, "camt.056", tag("OrgnlUETR", routedUETR), group+strings.ReplaceAll(position, "ClrSysRef", "OrgnlClrSysRef"), "CXL-1", uetr[:30])
+					want(t, "its recall", b.send(t, b.payee, recall).statuses(), "ACTC")
+				}
+			}
+		}
+	})
+}

@@ -1,7 +1,9 @@
 package iso20022
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -25,9 +27,27 @@ func (r *reader) readInquiry(document node) {
 		t.Original.accepted = parseStamp(n.at("AccptncDtTm").optional())
 		t.Original.takePosition(n, "ClrSysRef")
 		t.Original.requireName(n)
+		t.Original.IsOwn = t.UETR+Bare(t.Transaction) != "" && (isBanksOwn(group.at("OrgnlMsgId")) || isBanksOwn(n.at("OrgnlGrpInf/OrgnlMsgId")))
 		t.Identified = true
 		r.Transactions = append(r.Transactions, t)
 	}
+}
+
+func isBanksOwn(message node) bool {
+	id := Bare(message.optional())
+	return id != "" && !strings.HasPrefix(id, deliveryPrefix)
+}
+
+// MayPassOn reports whether a payment may have been sent with the ClrSysRef or the MsgId under which another was delivered.
+func (p *Payment) MayPassOn(position uint64) bool {
+	if p.Unread || p.Deadline == Void && p.Memo == "" { // a rejection keeps nothing of what was sent
+		return true
+	}
+	quoted := Bare(p.Details.text("MsgId")) == fmt.Sprint(deliveryPrefix, position)
+	for _, note := range p.Details.root.named("InstrForNxtAgt") {
+		quoted = quoted || node{element: note}.quiet().at("InstrInf").optional() == fmt.Sprint("ClrSysRef: ", position)
+	}
+	return quoted
 }
 
 // requireName is for a payer, whose gateway finds a payment by its keys or its position.

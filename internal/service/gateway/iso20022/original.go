@@ -20,6 +20,9 @@ type Original struct {
 	Positions []uint64   // of its transfer, or of the end of its hold; that of a stand-in comes first, and then its group's
 	Key       ledger.Key // the UETR as it is given
 
+	// IsOwn says that it is one that the transaction's sender has sent, as that of a recall is, or one whose message no gateway has named.
+	IsOwn bool
+
 	instruction, endToEnd, transaction string
 	amounts                            []int64
 	debtor, creditor                   saidAccounts

@@ -68,6 +68,7 @@ func (r *reader) readCases(document node) {
 		n := r.alone(sent)
 		t := r.original(n, node{fault: n.fault})
 		t.Original.requireName(n)
+		t.Original.IsOwn = r.Family == Recall
 		t.Transaction = identifier(n.at("CxlId").or(n.at("CxlStsId")))
 		t.derive(r.keys("Id", t.Transaction))
 		t.Identified, t.Answer = *n.fault == nil, answer

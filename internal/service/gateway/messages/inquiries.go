@@ -70,20 +70,22 @@ func (s *Service) rejectionOfTxID(ctx context.Context, o *iso20022.Original) (no
 
 // isRejected reports whether a payment is named by an identifier that is logged with a rejection. That has no details to compare, and holds for any.
 func isRejected(o *iso20022.Original, p *iso20022.Payment) bool {
-	return len(o.Positions) == 0 && p.Deadline == iso20022.Void && p.Amount == 0 && p.Memo == ""
+	return len(o.Positions) == 0 && isRejection(p)
+}
+
+func isRejection(p *iso20022.Payment) bool {
+	return p.Deadline == iso20022.Void && p.Amount == 0 && p.Memo == ""
 }
 
 // findEither is findOriginal for a payment that this processor has sent, even a rejected one. It finds one to this processor only by
 // position: a bank that passes a payment on keeps its UETR, and must not take the status of the first for that of the second.
 func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment *iso20022.Payment, err error) {
-	if payment, err = s.sentUnder(ctx, o); err != nil {
-		return nil, err
-	}
-	if payment != nil && isRejected(o, payment) {
-		return payment, nil
+	own, err := s.sentUnder(ctx, o)
+	if err != nil || own != nil && isRejected(o, own) {
+		return own, err
 	}
 	positions, standIn := o.Positions, o.Key != o.UETR
-	if payment != nil && standIn { // it was sent under the stand-in of another, whose position that is
+	if payment = own; own != nil && standIn { // it was sent under the stand-in of another, whose position that is
 		positions = positions[1:]
 	}
 	for i, position := range positions {
@@ -95,6 +97,11 @@ func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment
 			return nil, err
 		}
 		payment = named
+	}
+	if payment != nil && payment.Processor != s.Processor {
+		if payment = receivedOrPassedOn(o, payment, own); payment != nil && isRejected(o, payment) {
+			return payment, nil
+		}
 	}
 	if payment == nil || payment.Kind != ledger.Transfer || payment.IsNotice() || !o.FitsLog(payment) ||
 		standIn && len(o.Positions) == 1 && payment.Processor != s.Processor ||
@@ -109,6 +116,22 @@ func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment
 		}
 	}
 	return payment, nil
+}
+
+// receivedOrPassedOn chooses between the payment to this processor that a position names, and any of its own that the identifiers do.
+// A bank may pass a payment on with its position too, and then quote that. It returns nil if either may be meant.
+func receivedOrPassedOn(o *iso20022.Original, received, own *iso20022.Payment) *iso20022.Payment {
+	fits := func(p *iso20022.Payment) bool { return o.FitsLog(p) && (p.Unread || o.FitsDetails(p)) }
+	mayBeReceived := !o.IsOwn && fits(received)
+	mayBeOwn := own != nil && own.MayPassOn(received.Position) && (isRejection(own) || fits(own))
+	switch {
+	case mayBeOwn == mayBeReceived:
+		return nil
+	case mayBeReceived:
+		return received
+	}
+	o.Positions = nil // they were only quoted
+	return own
 }
 
 var errLostName = errors.New("a payment with this TxId may be logged under a memo key that this gateway lacks; name it by only its UETR or its position")
