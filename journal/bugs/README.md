@@ -462,3 +462,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [871: ordinary files were refused, and `return` waited twice for a frozen gateway](bug-871-ordinary-files-are-refused.md)
 - [872: nothing paged an operator whose validators were all down](bug-872-no-page-while-all-are-down.md)
 - [893: with `--full-rows`, a short row paid 12 for `12,50`](bug-893-full-rows-pays-a-split-amount.md)
+- [1020: an inquiry about a rejected onward payment got the ACSC of the incoming one](bug-1020-an-onward-payment-got-the-incoming-ones-status.md)

@@ -33,6 +33,18 @@ func (b *banks) loseAll(t *testing.T, changes ...string) {
 	awaitPath(t, b.payer, "/readyz")
 }
 
+func TestTheRetryOfAMemoOutlivesALostKeyAtAProcessorThatSendsNoMessage(t *testing.T) {
+	t.Parallel()
+	b, memo := startBanks(t, "--epoch=3s"), withMemo(transfer(1, "0:3", "1:3", 1), "March")
+	paid := pay(t, b.payer, memo)[0].Position
+	b.loseAll(t)
+	e2e.Eventually(t, "the first answer", func() bool {
+		var answer api.Results
+		err := b.payer.Post(t.Context(), "/v1/transfers?wait=1s", api.Transfers{Transfers: []api.Transfer{memo}}, &answer)
+		return err == nil && answer.Results[0].Posted() && answer.Results[0].Position == paid
+	})
+}
+
 func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t, "--epoch=3s")

@@ -2,6 +2,8 @@
 package payments
 
 import (
+	"context"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
@@ -15,6 +17,8 @@ type Service struct {
 	metrics    *metrics
 	// IsReserved, if it is set before the first call, reports whether only the gateway itself may give an entry its key.
 	IsReserved func(*ledger.Entry) bool
+	// Deposit, likewise, is escrow.Service.Deposit. Once a key is lost, only its tagger can recognise the retry of an entry with a memo.
+	Deposit func(context.Context) (allLogged bool, _ error)
 }
 
 // New returns a service that refuses a request of more than maxPending entries.

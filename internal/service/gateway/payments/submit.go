@@ -68,6 +68,7 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		if err := admission.WithinLimits(ctx, entries...); err != nil { // before a return's payment is looked at
 			return nil, atKey(f, err)
 		}
+		s.depositFor(ctx, entries)
 		results, err := s.Commit(ctx, entries)
 		if err != nil {
 			return nil, atKey(f, err)
@@ -84,6 +85,18 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 		behind := slices.ContainsFunc(results, view.IsPending) && s.IsBehind(ctx)
 		answer.Plain = api.Results{Results: out, Behind: behind}
 		return &call.Answer[*call.Results]{Body: answer}, nil
+	}
+}
+
+// depositFor does not wait for the deposit, since without it a retry only stays pending.
+func (s *Service) depositFor(ctx context.Context, entries []ledger.Entry) {
+	for i := range entries {
+		if e := &entries[i]; e.Memo != "" && !e.RawMemo && s.Deposit != nil {
+			overtime, _, cancel := s.Overtime(ctx)
+			_, _ = s.Deposit(overtime) // or the next memo does
+			cancel()
+			return
+		}
 	}
 }
 
