@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **What is not.** The wait remains. The authority is suspended when its key may be a thief's, and a processor believes a release: one with false wrappers would tell it that it had deposited nothing, and its old `TxId`s could be paid again.
 So letting the notice pass, which would need a new protocol, trades this wait for a second payment. No other entry of the authority's is safer for being of another kind.
 The bank can still send answers, inquiries and payments with only a UETR, and `--former-key-file` or a gateway's `taggers` end the wait.
+
+**Test.** `TestASuspendedAuthorityHoldsUpNoBanksMessages` is expected to fail on the wait. It requires both explanations, and that the reinstatement ends the wait.

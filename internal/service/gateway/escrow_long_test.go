@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client/keyfile"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -260,6 +261,23 @@ func TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment(t *testing.T) {
 	hold := b.begin(t, b.payer, late)
 	resolve(t, b.payee, answerTo(hold, hold, "accept"))
 	want(t, "one whose mark was taken since", b.send(t, b.payer, late).statuses(), "ACSC")
+}
+
+func TestASuspendedAuthorityHoldsUpNoBanksMessages(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	file := sample(t, "pain.001")
+	want(t, "the first message", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
+	b.loseAll(t, "--suspend=65535")
+	var refusal error
+	e2e.Eventually(t, "the message to be taken, or the authority to say why not", func() bool {
+		log, _ := os.ReadFile(b.Authority.Log)
+		_, _, refusal = b.payer.Exchange(t.Context(), messages, []byte(file))
+		return refusal == nil || strings.Contains(string(log), "while the authority is suspended") && strings.Contains(refusal.Error(), "the authority is suspended")
+	})
+	expected.Require(t, refusal == nil, "its copy got %v", refusal)
+	b.enact(t, 1, "--reinstate=65535")
+	want(t, "its copy after the reinstatement", b.send(t, b.payer, file).statuses(), "ACSC ACSC")
 }
 
 // A standby sends nothing before it has a generation, so the stall keeps the thief's payment there until it is withdrawn.
