@@ -12,7 +12,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Also considered.** Requiring the total with every `--full-rows` would stop files in which no amount is in doubt.
 
-**What remains.** A total cannot show a stray comma in a key or an account, such as `1:23,45` under `to,reference` in a short row. The flag still vouches for those.
+**What remains.** A total cannot show a stray comma in a key or an account, such as `1:23,45` under `to,reference` in a short row. The flag still vouches for those, and `TestARowThatIsFalselyCalledFullPaysNoOtherAccount` is expected to fail.
 
 **Test.** `TestNoInsertedCommaChangesAPaidAmount` now also calls short rows full, with and without the total, where it gave the flag only to full rows. It failed without the fix. `TestAnAmbiguousRowIsRefusedWithCuresThatWork` and `TestAnAmbiguousKeyOrAccountIsRefusedWithCuresThatWork` give the total with the flag.
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 )
 
@@ -115,6 +116,12 @@ func TestAnAmbiguousKeyOrAccountIsRefusedWithCuresThatWork(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The row means the account 1:2345, and leaves out its reference.
+func TestARowThatIsFalselyCalledFullPaysNoOtherAccount(t *testing.T) {
+	got, err := paymentsOf("key,amount,from,to,reference\n7,950,0:1,1:23,45\n", true)
+	expected.Require(t, err != nil, "it pays %v", got)
 }
 
 func TestOrdinaryCellsBesideAKeyOrAnAccountAreTaken(t *testing.T) {
