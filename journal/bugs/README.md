@@ -463,3 +463,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [872: nothing paged an operator whose validators were all down](bug-872-no-page-while-all-are-down.md)
 - [893: with `--full-rows`, a short row paid 12 for `12,50`](bug-893-full-rows-pays-a-split-amount.md)
 - [1020: an inquiry about a rejected onward payment got the ACSC of the incoming one](bug-1020-an-onward-payment-got-the-incoming-ones-status.md)
+- [1045: an order forgot a suspension if the lost amendments were long](bug-1045-an-order-forgot-long-amendments.md)

@@ -15,7 +15,7 @@ import (
 // ShortHistory is the most bytes of amendments that stay in their message.
 const ShortHistory = 32 << 10
 
-// Latest returns as many of the last amendments as stay in a message. A client may send no more.
+// Latest returns as many of the last amendments as stay in a message. A client sends more only to a validator that wants them.
 func Latest(history []*ledger.Amendment) []*ledger.Amendment {
 	room := ShortHistory
 	for i, a := range slices.Backward(history) {

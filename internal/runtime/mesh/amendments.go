@@ -166,7 +166,7 @@ func (h *hub) unabridge(from wire.Peer, c *conn, m wire.Message) (wire.Message, 
 		c.knows.Store(m)
 		return nil, nil
 	case *wire.Amendments:
-		return nil, h.hear(from, c, m)
+		return nil, h.hear(c, m)
 	case *wire.Abridged:
 		short, err := wire.Decode(m.Frame)
 		if err != nil {
@@ -187,8 +187,8 @@ func (h *hub) unabridge(from wire.Peer, c *conn, m wire.Message) (wire.Message, 
 }
 
 // hear takes a piece. A connection's pieces never go back, so a liar can have each amendment checked only once on it.
-func (h *hub) hear(from wire.Peer, c *conn, m *wire.Amendments) (err error) {
-	if from.Role != wire.Validator || len(m.Piece) == 0 || c.heard != nil && m.Skipped < uint32(len(c.heard.Amendments)) {
+func (h *hub) hear(c *conn, m *wire.Amendments) (err error) {
+	if len(m.Piece) == 0 || c.heard != nil && m.Skipped < uint32(len(c.heard.Amendments)) {
 		return fmt.Errorf("%w: it sent amendments out of turn", errAbuse)
 	}
 	own := h.ownRoster()

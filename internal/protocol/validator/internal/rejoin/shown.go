@@ -113,7 +113,8 @@ func (r *Rejoiner) place() (p chain.Place) {
 }
 
 // OnShown takes a client's last seal, which comes with the latest of its amendments.
-func (r *Rejoiner) OnShown(m *wire.Status) {
+// If those do not reach back to this validator's roster, it asks for all.
+func (r *Rejoiner) OnShown(from wire.Peer, m *wire.Status) {
 	if m.Head == nil || r.rejoined {
 		return
 	}
@@ -128,6 +129,10 @@ func (r *Rejoiner) OnShown(m *wire.Status) {
 	}
 	sealer := chain.SealerFrom(r.env.Scheme, roster, m.Head, m.Amendments)
 	if sealer == nil {
+		known := func(a *ledger.Amendment) bool { return roster.Former(a.Previous) != nil }
+		if !r.current && roster.Former(h.Roster) == nil && !slices.ContainsFunc(m.Amendments, known) && !r.belowOrder(h.Position) {
+			r.env.Reply(from, &wire.Want{Digest: h.Roster})
+		}
 		return
 	}
 	r.shown = &chain.Head{Sealed: m.Head, Roster: sealer}

@@ -43,6 +43,7 @@ type probe struct {
 func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 	w := &Witness{env: f.env, head: f.peers.head, fetcher: f, stored: stored, probes: map[ledger.ValidatorID]*probe{}}
 	w.shown, w.invited, w.started = map[ledger.ValidatorID]bool{}, map[ledger.ValidatorID]bool{}, f.env.Now
+	w.abridged = map[ledger.ValidatorID]bool{}
 	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
 		if w.seal, w.seen = w.keeper.LastSeal(), w.keeper.LastSighting(); w.seal != nil {
 			w.place = chain.PlaceOf(&w.seal.Header)
