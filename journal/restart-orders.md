@@ -37,7 +37,7 @@ must be fetched again. That seemed right for an event that follows the loss of a
 - A survivor whose anchor had the order refused to start. Anchors are renewed by a daily job, so that was the usual case. It now keeps its log until it sees a seal.
 - The new log used the lost positions again. A tester showed that a reader of events then skips new credits in silence, and a retried acceptance could name another hold. An order now leaves 10^12 positions out. The other cure, a cursor that names the order, would have changed every reader's program.
 
-**Limits.** A validator on an empty disk that is fed the abandoned log below the order's height, where two logs had parted earlier, stops when the true blocks do not fit. It takes no wrong state.
+**Limits.** A validator on an empty disk that is fed the abandoned log below the order's height, where two logs had parted earlier, puts that log aside when the true blocks do not fit. It takes no wrong state.
 A survivor with one amendment too large for a handshake is found only by an anchor or a gateway's seal.
 
 **Tests.** `TestAPeerWithAnAbandonedLogStopsNobody` now gives the accepted log an order, and is off the list of expected failures.

@@ -10,4 +10,7 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 A model that tested this found that it undid a step of recovery. An operator moved the anchors of a restored fleet aside, and restarted it 25 s later. All four had come back with the lost amendment, and the log stayed stopped.
 
 **Undone.** A program cannot tell that step from a loss, and the loss does less harm: a gateway keeps its anchor in `--roster-file` too, just so that it outlives the folder.
-`TestAnAnchorThatIsDeletedIsWrittenAgain` is expected to fail.
+
+**Fix.** That harm arose only while the log stood still. So a program now writes the file again only once it has seen a seal that is later than the one it had when it missed the file.
+
+**Test.** `TestAnAnchorThatIsDeletedIsWrittenAgain` was expected to fail. It now has the log move, and also requires that the file stays away in a stall.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -26,6 +27,8 @@ type Coded struct {
 	Next   uint64     `json:"next"`   // from this height on it needs every block, to code it
 	Safe   uint64     `json:"safe"`   // from Origin to this height it may do without whole blocks
 	Prior  canon.Hash `json:"-"`      // of the header before Origin; zero while that is unknown
+	// Lost is blocks below a restart order whose shares cannot be had, or zero. They are not safe, wherever they lie.
+	Lost Span `json:"-"`
 	// Unsettled means that it lacks blocks from Next on, and is asking whether the fleet has coded them.
 	Unsettled   bool   `json:"unsettled"`
 	Dropped     uint64 `json:"dropped"` // the highest block that this process has let its store delete
@@ -58,7 +61,8 @@ func (r *Replica) wanted(holes []Span) []Span {
 	if holes = Within(all, holes); coded.Origin == 0 || coded.Safe < coded.Origin || r.config.Retention.Whole {
 		return holes
 	}
-	return append(Within(Span{1, coded.Origin - 1}, holes), Within(Span{coded.Safe + 1, all.Last}, holes)...)
+	lost := Span{max(coded.Lost.First, coded.Origin), min(coded.Lost.Last, coded.Safe)}
+	return slices.Concat(Within(Span{1, coded.Origin - 1}, holes), Within(lost, holes), Within(Span{coded.Safe + 1, all.Last}, holes))
 }
 
 // addCoded completes an answer that speaks of the blocks up to a height.

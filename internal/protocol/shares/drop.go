@@ -42,6 +42,9 @@ func (k *Keeper) review(now time.Time) bool {
 		safe = max(safe, heard[len(heard)-1-k.faults()])
 	}
 	safe = max(safe, k.reach(agreeing, safe+1))
+	if safe < k.lost.Last {
+		safe = max(safe, k.reach(agreeing, k.lost.Last+1))
+	}
 	if safe > k.disk.Safe() {
 		// The next slice drops them. The validator must first have seen Status, or it would fetch them again.
 		if k.disk.SetSafe(safe) == nil {
@@ -158,4 +161,27 @@ func (k *Keeper) adopt(time.Time) bool {
 	}
 	k.adoption = nil
 	return true
+}
+
+// Expendable returns the highest stretch of whole blocks, up to a time, that were once shown to be safe, and whose shares this disk
+// has. It takes no fresh claim, so it is only for a validator that could otherwise not run.
+func Expendable(disk Disk, until int64) catchup.Span {
+	span := catchup.Span{First: 1}
+	v, _ := search(disk, func(v *Volume) bool { return v.Time > until || v.Last > disk.Safe() })
+	for v != nil {
+		b, err := disk.Block(v.Last)
+		if err != nil || b.Header.Time != v.Time || b.Header.Position != v.Position {
+			break
+		}
+		if share, err := disk.Share(v); err != nil || !v.names(share) {
+			break
+		}
+		span = catchup.Span{First: v.First(), Last: max(span.Last, v.Last)}
+		below, err := disk.Volume(v.Number - 1)
+		if err != nil || below.Hash() != v.Previous {
+			break
+		}
+		v = below
+	}
+	return span
 }

@@ -24,6 +24,7 @@ type env struct {
 	beat   uint64
 	fleet  canon.Hash // of the last roster that changed a validator
 	places []ledger.ValidatorID
+	former []seat
 	place  int // its own, or -1
 
 	effects Effects

@@ -40,6 +40,7 @@ type member struct {
 	shares  map[uint64]Share
 	marked  uint64
 	gone    catchup.Span // whole blocks
+	lost    catchup.Span // likewise, and above those
 	told    uint64       // the safe height, as of the last slice of work
 	early   int          // drops beyond that
 	down    bool
@@ -100,17 +101,17 @@ func (m *member) sees() View {
 }
 
 func (m *member) Block(height uint64) (*proof.Block, error) {
-	if height <= m.gone.Last {
+	if height <= m.gone.Last || m.lost.First <= height && height <= m.lost.Last {
 		return nil, catchup.ErrGone
 	}
 	return m.f.Block(height)
 }
 
 func (m *member) Holes() []catchup.Span {
-	if m.gone.Last == 0 {
-		return nil
+	if m.lost.Last > 0 && m.lost.First <= m.gone.Last+1 {
+		return []catchup.Span{{First: 1, Last: max(m.gone.Last, m.lost.Last)}}
 	}
-	return []catchup.Span{m.gone}
+	return slices.DeleteFunc([]catchup.Span{m.gone, m.lost}, func(hole catchup.Span) bool { return hole.Last == 0 })
 }
 
 func (m *member) Checkpoints() []catchup.Span {

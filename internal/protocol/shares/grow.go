@@ -42,7 +42,7 @@ func (k *Keeper) findOrigin(now time.Time) bool {
 
 // packIfTied packs only what follows a volume that is known to be of this log.
 func (k *Keeper) packIfTied(now time.Time) bool {
-	return k.origin != 0 && !k.untied && k.stuckSince.IsZero() && k.pack(now)
+	return k.origin != 0 && !k.untied && (k.stuckSince.IsZero() || k.bridge.stranded) && k.pack(now)
 }
 
 // grow stores the next volume.

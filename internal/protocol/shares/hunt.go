@@ -45,23 +45,31 @@ type stage struct {
 	asked   int
 }
 
-// newHunt asks a shard's twins, and then those who may cut it from whole blocks.
+// newHunt asks a shard's twins, those who had it before they were moved, and then those who may cut it from whole blocks.
 func (k *gatherer) newHunt(g *Gathering, index int) *hunt {
 	h := &hunt{shardName: g.name(index), mends: g.volume != nil && g.purpose == forRepair && !g.widened()}
 	if g.volume == nil {
 		h.stages = []stage{{}, {lane: k.descriptors, sources: k.others(slices.Clone(k.places))}}
 		return h
 	}
-	var holders []ledger.ValidatorID
-	for place, dealt := range g.deal {
-		if dealt == index {
-			holders = append(holders, k.places[place])
+	var holders, moved []ledger.ValidatorID
+	for place, id := range k.places {
+		if g.deal[place] == index {
+			holders = append(holders, id)
 		}
 	}
-	if slices.Contains(holders, k.Self) {
+	for _, s := range k.former {
+		if g.deal[s.place] == index && !slices.Contains(holders, s.id) && !slices.Contains(moved, s.id) {
+			moved = append(moved, s.id)
+		}
+	}
+	if slices.Contains(holders, k.Self) || slices.Contains(moved, k.Self) {
 		h.stages = []stage{{}}
 	}
-	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(holders)}); index < k.code.Needed {
+	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(holders)}); len(moved) > 0 {
+		h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(moved)})
+	}
+	if index < k.code.Needed {
 		h.stages = append(h.stages, stage{}, stage{lane: k.shards, sources: k.others(k.someWhole())})
 	}
 	return h

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -22,6 +23,8 @@ const (
 type Library struct {
 	Code Code
 	Disk Disk
+	// Roster, unless it is nil, returns the one in force.
+	Roster func() *ledger.Roster
 
 	mu     sync.Mutex
 	shards []cachedShard // least lately added first
@@ -108,7 +111,11 @@ func (l *Library) find(gathered *Gathering, reaches func(height, position uint64
 	if needed != nil {
 		return nil, needed, nil
 	}
-	blocks, err := v.unpack(run, data)
+	decode := canon.DecodeTrusted
+	if l.Roster != nil && v.First() <= orderedAt(l.Roster()) { // it may be a bridge's
+		decode = canon.Decode
+	}
+	blocks, err := v.unpack(run, data, decode)
 	if err != nil {
 		return nil, nil, err
 	} else if within(blocks) == nil {

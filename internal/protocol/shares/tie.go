@@ -32,11 +32,13 @@ func (k *Keeper) compareEnd(v *Volume) kinship {
 }
 
 // compare also cuts the shards of the last run again. They hold the last header, which names all before it.
-func (k *Keeper) compare(v *Volume) kinship {
+func (k *Keeper) compare(v *Volume) kinship { return k.compareFrom(v, len(v.Runs)-1) }
+
+func (k *Keeper) compareFrom(v *Volume, run int) kinship {
 	if end := k.compareEnd(v); end != native || k.series == ofProfiles {
 		return end
 	}
-	for index := int(v.Runs[len(v.Runs)-1].Offset) / k.code.shardSize(v); index < k.code.Needed; index++ {
+	for index := int(v.Runs[run].Offset) / k.code.shardSize(v); index < k.code.Needed; index++ {
 		if shard, err := k.code.cut(k.disk, v, index); err != nil {
 			return unproven
 		} else if !v.names(Share{uint16(index), shard}) {

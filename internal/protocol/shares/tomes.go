@@ -23,6 +23,36 @@ type Bindery interface {
 	// Scrubbed returns the last tome given to SetScrubbed, or zero if that is lost.
 	Scrubbed() uint64
 	SetScrubbed(tome uint64) error
+	// Room says how the disk stands for the repair of a tome's volumes.
+	Room(tome uint64) Room
+}
+
+// Room is what a disk has left. A share that is repaired takes room beside its tome, until that is bound again.
+type Room int
+
+// With Tight, there is room for only one tome's repair at a time. With Full, there is none.
+const (
+	Ample Room = iota
+	Tight
+	Full
+)
+
+// awaitsBinding reports whether a pass must stay above a tome, until the one that it has repaired has given back its room.
+func (k *Keeper) awaitsBinding() bool {
+	p := &k.pass
+	if p.left%Tome != 0 || !k.binds() || !p.mended && len(p.repairs) == 0 || k.Bindery.Room(p.left/Tome-1) == Ample {
+		return false
+	}
+	if len(p.repairs) == 0 && k.binding.next == k.binding.end {
+		due := k.unbound()
+		p.mended = due.next != due.end
+	}
+	return p.mended || len(p.repairs) > 0
+}
+
+// binds is false before protocol 6, since programs of protocol 5 could not read a tome.
+func (k *Keeper) binds() bool {
+	return k.Bindery != nil && k.view.Books.Roster.Protocol >= ledger.Protocol6
 }
 
 // binding is how far a keeper has come with a tome.
@@ -31,10 +61,10 @@ type binding struct {
 	due       time.Time
 }
 
-// bind copies one share into a tome, or looks for the next tome to bind. Programs of protocol 5 could not read those.
+// bind copies one share into a tome, or looks for the next tome to bind.
 func (k *Keeper) bind(now time.Time) bool {
 	b := &k.binding
-	if k.Bindery == nil || k.view.Books.Roster.Protocol < ledger.Protocol6 || k.last == nil || k.untied || k.view.Replaying {
+	if !k.binds() || k.last == nil || k.untied || k.view.Replaying {
 		return false
 	} else if now.Before(b.due) {
 		k.workAt(b.due)
@@ -52,7 +82,7 @@ func (k *Keeper) bind(now time.Time) bool {
 		return true
 	} else if err := k.Bindery.Bind(v, share, k.place); err != nil {
 		k.note("binding_failed", "volume %d stays as it is, and will be tried again: %v", v.Number, err)
-		*b = binding{due: now.Add(k.period)}
+		*b, k.pass.mended = binding{due: now.Add(k.period)}, false
 		return true
 	}
 	b.next++

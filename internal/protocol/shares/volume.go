@@ -178,9 +178,9 @@ func (d *inOrder) appendRun(data []byte, first, end uint64) ([]byte, error) {
 }
 
 // unpack decodes a run from its bytes.
-func (v *Volume) unpack(run int, data []byte) ([]*proof.Block, error) {
+func (v *Volume) unpack(run int, data []byte, decode func([]byte, canon.Value) error) ([]*proof.Block, error) {
 	blocks := make([]*proof.Block, v.end(run).First-v.Runs[run].First)
-	return blocks, canon.DecodeTrusted(data, canon.Func(func(c *canon.Codec) {
+	return blocks, decode(data, canon.Func(func(c *canon.Codec) {
 		var before *proof.Block
 		for i := 0; i < len(blocks) && c.Decoded(); i++ {
 			blocks[i] = new(proof.Block)

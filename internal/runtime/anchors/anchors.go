@@ -134,16 +134,36 @@ type Keeper struct {
 
 	saved    proof.Trust
 	failedAt time.Time // zero unless the last write failed
+	lookedAt time.Time
+	missedAt time.Time // the trust's date when the file was last seen to be gone, or zero
 }
 
-// Keep writes the file if the trust has come far enough since it last did.
+// lookEvery is how often a keeper sees whether its file is still there.
+const lookEvery = 10 * time.Second
+
+// isGone reports whether the file has been deleted, and a later seal has come since. Operators move anchors aside on purpose
+// while the log stands still, and such a one must not come back.
+func (k *Keeper) isGone(t proof.Trust) bool {
+	if time.Since(k.lookedAt) < lookEvery {
+		return false
+	}
+	k.lookedAt = time.Now()
+	if _, err := os.Lstat(k.Path); !errors.Is(err, os.ErrNotExist) {
+		k.missedAt = time.Time{}
+	} else if k.missedAt.IsZero() {
+		k.missedAt = t.AsOf
+	}
+	return !k.missedAt.IsZero() && t.AsOf.After(k.missedAt)
+}
+
+// Keep writes the file if the trust has come far enough since it last did, or if it is gone.
 func (k *Keeper) Keep(t proof.Trust) {
-	if k.Path == "" || !t.Supersedes(k.saved) || time.Since(k.failedAt) < retryAfter {
+	if k.Path == "" || !t.Supersedes(k.saved) && !k.isGone(t) || time.Since(k.failedAt) < retryAfter {
 		return
 	}
 	err := Renew(k.Path, t)
 	if err == nil {
-		k.saved, k.failedAt = t, time.Time{}
+		k.saved, k.failedAt, k.missedAt = t, time.Time{}, time.Time{}
 		return
 	}
 	if k.failedAt.IsZero() {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -83,9 +82,16 @@ func TestAnAnchorThatIsDeletedIsWrittenAgain(t *testing.T) {
 		if err := os.Remove(path); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(time.Minute)
-		keeper.Keep(trust)
+		for _, moves := range []bool{false, true} {
+			for range 60 {
+				if time.Sleep(time.Second); moves {
+					trust.AsOf = time.Now()
+				}
+				keeper.Keep(trust)
+			}
+			if _, err := os.Stat(path); (err == nil) != moves {
+				t.Errorf("that the log moves is %t, and that the anchor is back after a minute is %t", moves, err == nil)
+			}
+		}
 	})
-	_, err := os.Stat(path)
-	expected.Require(t, err == nil, "that it is back after a minute is %t", err == nil)
 }

@@ -31,6 +31,9 @@ import (
 // therefore loses its votes, has all its shares read back, and begins no restart order that its next start is given.
 func (n *node) openFolder(options store.Options, doubt string) (state *chain.State, err error) {
 	options.Log, options.Owner, options.SegmentBytes = n.log, &n.setup.ID, int64(n.setup.SegmentKiB)<<10
+	if retention := n.setup.Retention; !retention.Whole && !n.mayBeArchive() {
+		options.KeepsWhole = retention.KeepsWhole()
+	}
 	if n.store, err = store.Open(n.setup.DataDir, options); err != nil {
 		return nil, adviseOnReading(err)
 	}

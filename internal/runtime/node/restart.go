@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
@@ -141,9 +143,24 @@ func (n *node) giveUp(roster *ledger.Roster) error {
 	}
 	kept := n.keptBy(roster, last)
 	n.log.Warn("operators have given up blocks that this validator holds, so those move to a folder given-up-N in data_dir",
-		"height", last.Height, "kept", kept, "action", "keep that folder until the scheme has settled the lost payments, and every validator is complete")
+		"height", last.Height, "kept", kept, "action", keepGivenUp)
 	return n.store.GiveUp(kept)
 }
+
+// leaveIfAstray puts the whole log aside, and returns errReload, if it has parted from the one that an order keeps. Such a log
+// may end below the order's header, so that only the fleet's later blocks show it. Any other failure stands.
+func (n *node) leaveIfAstray(failure error) error {
+	astray, ok := errors.AsType[catchup.Astray](failure)
+	roster := n.feed.latest().trust.Roster
+	if !ok || !slices.ContainsFunc(slices.Collect(roster.Orders()), func(o *ledger.Roster) bool { return astray.Height <= o.Order().Height }) {
+		return failure
+	}
+	n.log.Warn("this validator has blocks of another log than the one that operators have kept, so its log moves to a folder given-up-N in data_dir",
+		"height", astray.Height, "action", keepGivenUp)
+	return cmp.Or(n.store.GiveUp(0), errReload)
+}
+
+const keepGivenUp = "keep that folder until the scheme has settled the lost payments, and every validator is complete"
 
 // noteOrder falls back on roster_file if the validator's own anchor cannot be replaced.
 func (n *node) noteOrder(trust proof.Trust) error {

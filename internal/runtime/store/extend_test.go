@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -249,5 +251,20 @@ func TestAnImportMendsABlockThatHasRotted(t *testing.T) {
 		if done, _, err := importInto(t, fs, s.network, Import{Trust: s.network.Trust(), Donors: []Donor{donor}}); err != nil || done.Blocks != 1 {
 			t.Errorf("with block %d damaged, it takes %d: %v", entries[0].height, done.Blocks, err)
 		}
+	}
+}
+
+func TestAnImportSyncsNothingOfItsSource(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	must(t, fs.Rename(dir, "/source"))
+	readOnly := onWrites(fs, func(op errorfs.Op) error {
+		if strings.HasPrefix(op.Path, "/source") {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	if done, _, err := importInto(t, readOnly, s.network, Import{Trust: s.network.Trust(), Folders: []string{"/source"}}); err != nil || done.Height != s.height() {
+		t.Errorf("it comes to height %d: %v", done.Height, err)
 	}
 }

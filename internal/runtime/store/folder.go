@@ -30,7 +30,7 @@ const draftSuffix = ".draft"
 type folder struct {
 	fs     *spares
 	path   string
-	opened *sync.Map // the paths that openDurable has dealt with, in the whole store
+	opened *sync.Map // the paths that openDurable has dealt with, in the whole store; nil if that is only read
 }
 
 // at returns another folder of the same store.

@@ -104,7 +104,7 @@ func (s *scrubber) checkBelowHoles(compared map[uint64]bool) {
 		}
 		b, err := s.Block(height)
 		if compared[height] = err == nil; err == nil && b.Header.Hash() != want {
-			s.stop(errStray("two logs", fmt.Sprintf("block %d in %s, which the latest header's history lacks", height, s.blocks.dir.join(g.name()))))
+			s.stop(twoLogs{fmt.Sprintf("block %d in %s, which the latest header's history lacks", height, s.blocks.dir.join(g.name())), height})
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -118,7 +117,7 @@ type importer struct {
 
 // inspect learns another folder's blocks, shares and hashes. It takes no lock, and changes nothing there.
 func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err error) {
-	root := folder{s.tree.dir.fs, path, new(sync.Map)}
+	root := folder{fs: s.tree.dir.fs, path: path}
 	if _, err := root.fs.FS.Stat(root.join("log")); err != nil {
 		return nil, fmt.Errorf("it is not a validator's data_dir: %w", err)
 	}
@@ -161,8 +160,10 @@ func (im *importer) openFolders() error {
 		}})
 	}
 	if code, ok := shares.CodeOf(im.from.Trust.Roster.Genesis); ok {
-		for i, other := range im.folders {
-			im.from.Donors = append(im.from.Donors, Donor{"the shares of " + im.from.Folders[i], code.NewSalvage(other, disks).Block})
+		salvage := code.NewSalvage(disks)
+		for i, path := range im.from.Folders {
+			block := func(height uint64) (*proof.Block, error) { return salvage.Block(1+i, height) }
+			im.from.Donors = append(im.from.Donors, Donor{"the shares of " + path, block})
 		}
 	}
 	all := func(hashtree.Node) bool { return true }

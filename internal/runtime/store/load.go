@@ -79,6 +79,9 @@ func (s *Store) accept(founding *ledger.Roster) error {
 	if err := s.stopIfUnknown(s.blocks.survey(s.Checkpoints())); err != nil {
 		return err
 	}
+	if err := s.makeRoom(s.keepsWhole); err != nil {
+		return err
+	}
 	s.wal.mu.Lock()
 	s.wal.label.network = markOf(founding)
 	s.wal.mu.Unlock()

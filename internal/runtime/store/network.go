@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -69,6 +70,15 @@ func errStray(whose, evidence string) error {
 		ErrMisplaced, whose, evidence)
 }
 
+// twoLogs is errStray for a block that the later ones do not lead to.
+type twoLogs struct {
+	evidence string
+	height   uint64
+}
+
+func (e twoLogs) Error() string   { return errStray("two logs", e.evidence).Error() }
+func (e twoLogs) Unwrap() []error { return []error{ErrMisplaced, catchup.Astray{Height: e.height}} }
+
 // lineage finds blocks of another log among those below the loaded state, most of which no start replays.
 type lineage struct {
 	roster *ledger.Roster
@@ -85,7 +95,7 @@ func (l *lineage) admit(b *proof.Block, in string) error {
 	case l.roster.Former(h.Roster) == nil:
 		return errStray("another network", in)
 	case l.last != nil && excludes(l.last, b):
-		return errStray("two logs", fmt.Sprintf("block %d in %s and block %d in %s", l.last.Header.Height, l.in, h.Height, in))
+		return twoLogs{fmt.Sprintf("block %d in %s and block %d in %s", l.last.Header.Height, l.in, h.Height, in), l.last.Header.Height}
 	}
 	l.last, l.in = b, in
 	return nil

@@ -25,8 +25,10 @@ func (f folder) editOrSpare(name string) (disk.File, error) {
 func (f folder) openDurable(name string, open func(string) (disk.File, error)) (disk.File, error) {
 	path := f.join(name)
 	file, err := open(path)
-	if _, known := f.opened.Load(path); known || err != nil {
+	if err != nil || f.opened == nil { // another's folder may be on a disk that cannot sync
 		return file, err
+	} else if _, known := f.opened.Load(path); known {
+		return file, nil
 	}
 	if err := file.SyncData(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", disk.ErrUnsynced, err), file.Close())

@@ -66,6 +66,8 @@ type Options struct {
 	// It must not keep them, since Load may drop that state for another.
 	// It is off unless given, and gains what Prepare in catchup.Config does.
 	Prepare func(balances [][]int64)
+	// KeepsWhole, unless it is zero, is for how long coded blocks must stay whole. A start on a full disk deletes older ones.
+	KeepsWhole time.Duration
 	// Budget paces the scrub. By default the store has one of its own.
 	Budget *spare.Budget
 }
@@ -79,12 +81,13 @@ type Store struct {
 	shelf        // of history
 	profileShelf shelf
 
-	prepare func(balances [][]int64)
-	lock    io.Closer
-	root    folder
-	network mark
-	loaded  loaded
-	cutBack bool // by this Open
+	prepare    func(balances [][]int64)
+	keepsWhole time.Duration
+	lock       io.Closer
+	root       folder
+	network    mark
+	loaded     loaded
+	cutBack    bool // by this Open
 }
 
 // holdings is what the folder has, and answers all reads. The other parts share it.
@@ -142,7 +145,7 @@ func newStore(options Options) *Store {
 	held := &holdings{
 		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
 	}
-	s := &Store{holdings: held, journal: journal{holdings: held, segmentSpan: options.SegmentSpan}}
+	s := &Store{holdings: held, keepsWhole: options.KeepsWhole, journal: journal{holdings: held, segmentSpan: options.SegmentSpan}}
 	s.stower.holdings, s.stower.votes = held, &s.journal
 	s.scrubber.holdings, s.scrubber.flush = held, s.Flush
 	s.stopped, s.onStop = make(chan struct{}), s.queue.wake

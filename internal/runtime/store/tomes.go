@@ -174,6 +174,9 @@ func (h *shelf) Bind(v *shares.Volume, share shares.Share, place int) (err error
 // beginTome replaces any draft that an earlier process has left.
 func (h *shelf) beginTome(first uint64) error {
 	h.dropDraft()
+	if err := h.shedReplaced(first / shares.Tome); err != nil {
+		return err
+	}
 	file, err := h.dir.fs.Create(h.dir.join(draftName))
 	if err == nil {
 		h.tomes.draft = &tomeDraft{file: file, next: first, written: 2 * tableBytes}
@@ -303,22 +306,50 @@ func (h *shelf) atRow(number uint64, read func(path string, file disk.File, r ro
 	return err
 }
 
-// unbind gives each volume of a tome a file of its own again, and puts the tome aside under a name.
-func (h *shelf) unbind(tome uint64, aside string) error {
-	for number := tome * shares.Tome; number < (tome+1)*shares.Tome; number++ {
-		v, err := h.Volume(number)
-		var share shares.Share
-		if err == nil {
-			if share, err = h.Share(v); err == nil || isLost(err) {
-				err = h.PutVolume(v, share)
-			}
+// loose returns the volumes of a tome that have files of their own.
+func (h *shelf) loose(tome uint64) (map[uint64]bool, error) {
+	dir, _ := h.locate(tome * shares.Tome)
+	names, err := dir.fs.List(dir.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	numbers := map[uint64]bool{}
+	for _, name := range names {
+		if number, ok := h.numberOf(dir, name); ok && number/shares.Tome == tome {
+			numbers[number] = true
 		}
-		if err != nil && !isLost(err) {
-			return err
+	}
+	return numbers, err
+}
+
+// unbind gives each volume of a tome a file of its own again, and then has a function do away with the tome.
+func (h *shelf) unbind(tome uint64, dispose func(path string) error) error {
+	loose, err := h.loose(tome)
+	for number := tome * shares.Tome; number < (tome+1)*shares.Tome && err == nil; number++ {
+		if !loose[number] {
+			err = h.loosen(number)
 		}
+	}
+	if err != nil {
+		return err
 	}
 	return h.change(func() error {
 		h.tomes.setPresent(tome, false)
-		return cmp.Or(h.dir.fs.Rename(h.dir.join(tomeName(tome)), h.dir.join(tomeName(tome)+aside)), h.dir.sync())
+		delete(h.tomes.placed, tome)
+		return cmp.Or(dispose(h.dir.join(tomeName(tome))), h.dir.sync())
 	})
+}
+
+func (h *shelf) loosen(number uint64) error {
+	v, err := h.Volume(number)
+	var share shares.Share
+	if err == nil {
+		if share, err = h.Share(v); err == nil || isLost(err) {
+			err = h.PutVolume(v, share)
+		}
+	}
+	if isLost(err) {
+		return nil
+	}
+	return err
 }

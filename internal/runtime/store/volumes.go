@@ -135,7 +135,7 @@ func (h *shelf) SetAside(v *shares.Volume) error {
 		return err
 	}
 	if h.tomes.has(tome) {
-		if err := h.unbind(tome, aside); err != nil {
+		if err := h.unbind(tome, func(path string) error { return h.dir.fs.Rename(path, path+aside) }); err != nil {
 			return err
 		}
 	}

@@ -1,3 +1,5 @@
+//go:build long
+
 // Package disasters draws from a seed what becomes of each validator's disk, and then restarts the log. It runs in simulated time.
 package disasters
 

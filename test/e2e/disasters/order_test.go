@@ -1,7 +1,11 @@
+//go:build long
+
 package disasters
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,11 +15,12 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 const four = "--committees=1 --committee-size=4"
 
-func TestAnOrderActsOnceAndLosesOnlyWhatItNames(t *testing.T) { draw(t, 1, 2, four, twoDisasters) }
+func TestAnOrderActsOnceAndLosesOnlyWhatItNames(t *testing.T) { draw(t, 1, 4, four, twoDisasters) }
 
 // Validators 0 and 1 are archives, and the others prune. Validator 0 is out of reach in both disasters, and 1 loses its disk.
 func twoDisasters(d *disaster) {
@@ -81,5 +86,57 @@ func (d *disaster) checkProfiles() {
 				d.t.Errorf("the account that was opened at position %d has the profile %q, and not %q", position, profile, opened.profile)
 			}
 		}
+	})
+}
+
+// An earlier order has retired the founding roster, and an amendment is lost with the disks. The anchors still have it.
+func TestEmptyValidatorsComeLevelWithBackupsThatLackAnAmendment(t *testing.T) {
+	draw(t, 1, 2, four, func(d *disaster) {
+		d.trade(2)
+		d.RestartLog()
+		d.trade(1 + d.random.IntN(8))
+		restored := d.Validators[:1+d.random.IntN(2)]
+		d.backUp(restored)
+		d.Enact(founding.Changes{Suspend: []ledger.ProcessorID{0}})
+		time.Sleep(10 * time.Second)
+		for _, v := range d.Validators {
+			v.Wipe()
+		}
+		for _, v := range restored {
+			v.Restore(d.backups[v.ID][0])
+		}
+		start(d.Validators)
+		d.awaitLevel(d.Validators)
+	})
+}
+
+// Whole machines are set back, and seal a second log. An order keeps that one, from a height that the first log may not reach.
+func TestAValidatorWithTheLogThatWasGivenUpRejoins(t *testing.T) {
+	draw(t, 1, 3, four, func(d *disaster) {
+		astray, others := d.Validators[0], d.Validators[1:]
+		d.trade(2)
+		var snapshots []func()
+		for _, v := range others {
+			snapshots = append(snapshots, v.Snapshot())
+		}
+		d.trade(1 + d.random.IntN(10))
+		stop(d.Validators)
+		for _, setBack := range snapshots {
+			setBack()
+		}
+		start(others)
+		d.trade(6 + d.random.IntN(20))
+		for _, v := range others {
+			v.MarkRestored()
+		}
+		start(others)
+		d.awaitLevel(others)
+		d.begin(others, d.Order(others[0], founding.Changes{}))
+		astray.Start()
+		d.awaitComplete(d.Validators)
+		if _, err := os.Stat(filepath.Join(astray.DataDir, "given-up-1", "log")); err != nil {
+			d.t.Errorf("the first log is not kept: %v", err)
+		}
+		d.Audit(audit.Options{})
 	})
 }

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
+)
+
+// full is a disk that has no room until a file is deleted.
+type full struct {
+	disk.FS
+	freed *atomic.Bool
+}
+
+func (d full) Space(string) (free, total uint64, err error) {
+	if d.freed.Load() {
+		free = 1 << 20
+	}
+	return free, 1 << 21, nil
+}
+
+func TestAShorterKeepFreesAFullDisk(t *testing.T) {
+	s, c := told(), someVolumes()
+	coded := s.written(t)
+	store := s.start(t, coded)
+	for _, model := range c.volumes[:s.height()-1] { // each of one block
+		v, h := *model, &s.blocks[model.Last].Header
+		if v.Time, v.Position = h.Time, h.Position; v.Number > 0 {
+			below, err := store.Volume(v.Number - 1)
+			must(t, err)
+			v.Previous = below.Hash()
+		}
+		must(t, store.PutVolume(&v, shares.Share{Data: c.shards[0]}))
+	}
+	const safe = 12
+	must(t, errors.Join(store.SetSafe(safe), store.Close()))
+	for keep, frees := range map[time.Duration]bool{0: false, time.Hour: false, time.Millisecond: true} {
+		freed := new(atomic.Bool)
+		o := options(onWrites(killed(coded), func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove {
+				freed.Store(true)
+			} else if !freed.Load() && slices.Contains([]errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}, op.Kind) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		o.FS, o.KeepsWhole = full{o.FS, freed}, keep
+		store, err := Open(dir, o)
+		must(t, err)
+		state, _, err := store.Load(s.network.Roster, s.network.Scheme)
+		if holes := store.Holes(); frees && (err != nil || state.Height() != s.height() || len(holes) != 1 || holes[0].Last > safe) || !frees && len(holes) > 0 {
+			t.Errorf("with a keep of %v it has the holes %v: %v", keep, holes, err)
+		}
+		_ = store.Close()
+	}
+}

@@ -1,0 +1,27 @@
+# 858: after a stretch of the log was lost, no block was dropped again
+
+Date: 2027-01-10. Commit: 5151f1b8. Status: current.
+
+**Found by** a model that tested coded history.
+
+**How it showed.** Fifteen validators of 16 came back from backups that were older than the survivor's whole blocks. After the order, none of them coded another volume, so no disk stopped growing.
+
+**Cause.** Each descriptor names the one before. A keeper could not code the hole, and took others' descriptors only from over a third of the fleet. `Safe` could not pass a volume that nobody holds, either.
+
+**Fix.** `internal/protocol/shares/bridge.go`. Below an order, once its holes have not shrunk for five beats, a keeper codes up to the hole and takes from any one peer only the descriptors that cross it. `Safe` may then pass those volumes, and their blocks stay wanted whole.
+
+**What else was considered.**
+
+| Option | Verdict |
+|---|---|
+| A new origin at each order | The volumes' numbers would have to jump, and shelves, tomes and searches count on dense ones |
+| A descriptor that says "not coded" | Backups of different ages make different chains. The survivors' shares then fit none, so a late disk could not bring the stretch back |
+| Take the survivor's whole chain | A liar could name false shards for blocks that are not lost, and have them dropped |
+| **Take only what crosses the hole** | There is one chain, no new format, and late disks repair it |
+
+**Tests.** `TestCodingGoesOnAboveAStretchThatAnOrderHasLost` draws the backups' ages and the stretch, and fails without it. `TestALonePeerIsBelievedOnlyAboutWhatIsLost` forges the descriptors.
+
+**Cost.** Blocks below an order are decoded from shares with all checks. The whole blocks that a validator has below the hole stay until that is filled.
+
+**What remains.** If no disk has the descriptors, coding still ends at the hole. A liar can keep the fleet from agreeing on them, and can forge those at the hole's two ends.
+If the only holder of the blocks is away meanwhile, it keeps them unless the forger knew them too.

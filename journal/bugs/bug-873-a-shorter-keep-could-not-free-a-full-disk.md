@@ -1,0 +1,20 @@
+# 873: a shorter `retention.keep` could not free a full disk, and reserves stopped dropping early
+
+Date: 2027-01-10. Commit: 5151f1b8. Status: current.
+
+**Found by** a model that tested other testers' leads.
+
+**How it showed.** Every start on a full disk exited, whatever its settings. And with 24 seats and 4 reserves, it took 27 claims of 28 to drop a block, where the guide says 25.
+
+**Cause.** A start writes before it can hear a claim. The number of shards went by the seats, so reserves only added twins.
+
+**Fix.** A start on a nearly full disk first deletes the blocks that are older than `retention.keep`, at or below its `safe` mark, and whose shares it reads back.
+A network that is founded after protocol 6 has a shard for every four validators, and needs as many shards as before.
+
+**What else was considered.** A file of ballast would be used up by a supervisor's restarts, before anyone had changed the setting.
+
+**Tests.** `TestAShorterKeepFreesAFullDisk`, `TestOnlySafeAndOldBlocksWhoseSharesAreHeldAreExpendable` and `TestReservesLeaveATwelfthOfANewFleetToSpare` fail without it.
+
+**Cost.** That start goes by old claims. The fleet may have lost shares since, but the only other remedy was an empty folder.
+
+**What remains.** Genesis fixes the code, and an older network truly needs those claims, so the guide now gives its numbers. Pruning on archives' word still needs a running validator.
