@@ -12,6 +12,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 Volumes that reach the header are set aside, so that no share serves a lost block. Profiles of accounts that lost blocks opened are emptied once a state says how many accounts there are.
 If no checkpoint is left, the start does not replay from genesis, which could take an archive weeks. It restores a peer's checkpoint above the blocks that it has.
 
+A survivor that is too old to wait for a seal under the order used to be sent to an empty folder. It now cuts its log by its anchors, as `TestASurvivorThatComesVeryLateKeepsItsEarlierBlocks` shows.
+
 **What else was considered.** Importing `given-up-1` after rejoining needs the room twice, and takes no share or profile.
 
 **Tests.** `TestPowerLossAtEveryWriteOfCuttingALogBack`, and `TestAnOrderActsOnceAndLosesOnlyWhatItNames`, which fails without it.

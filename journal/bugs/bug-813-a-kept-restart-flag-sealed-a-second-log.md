@@ -9,7 +9,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Cause.** Only the order's `.used` file said that it had been begun. No earlier backup has that file, and its absence was believed.
 
 **Fix.** `openFolder` now judges the folder for a start, an import and `mark-restored` alike. A doubt leaves a stamp that no file can match, so it lasts until the next start.
-That start believes a missing mark only if the trail is there and nothing was doubted. Otherwise it sets the mark of any order that it is given. The guide's step 2 is a start without the new order, so its step 5 still begins it, however late or often it is taken.
+That start believes a missing mark only if the trail is there and nothing was doubted. Otherwise it sets the mark of any order that it is given. That mark now lies beside the trail, so the two are lost together. The guide's step 2 is a start without the new order, so its step 5 still begins it, however late or often it is taken.
 
 **What else was considered.**
 

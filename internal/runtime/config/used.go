@@ -20,13 +20,18 @@ type UseMark struct {
 
 // UseMark returns the validator's mark, given the path of its configuration file.
 func (s *Setup) UseMark(configFile string) UseMark {
-	return s.OrderMark(configFile, s.Founding.Network)
+	return s.markOf(s.Founding.Network, s.Key, s.RosterFile, configFile)
 }
 
-// OrderMark is UseMark for the votes under a restart order, given the hash of its roster.
-func (s *Setup) OrderMark(configFile string, order canon.Hash) (m UseMark) {
+// OrderMark is UseMark for the votes under a restart order, given the hash of its roster. Its absence is believed by the
+// trail, so it lies beside that if it can.
+func (s *Setup) OrderMark(configFile string, order canon.Hash) UseMark {
+	return s.markOf(order, s.RosterFile, s.Key, configFile)
+}
+
+func (s *Setup) markOf(order canon.Hash, neighbours ...string) (m UseMark) {
 	name := fmt.Sprintf("validator-%d-%x.used", s.ID, order[:8])
-	for _, neighbour := range []string{s.Key, s.RosterFile, configFile} {
+	for _, neighbour := range neighbours {
 		if path := filepath.Join(filepath.Dir(neighbour), name); !s.isInDataDir(path) && !slices.Contains(m.paths, path) {
 			m.paths = append(m.paths, path)
 		}

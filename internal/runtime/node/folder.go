@@ -7,12 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
-	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
@@ -29,6 +29,7 @@ import (
 //
 // An old write-ahead log looks intact, so after a blackout a quorum of them would seal a second log. A folder that is doubted
 // therefore loses its votes, has all its shares read back, and begins no restart order that its next start is given.
+// A file that cannot be read may be whole, so it costs the votes only for as long as that lasts.
 func (n *node) openFolder(options store.Options, doubt string) (state *chain.State, err error) {
 	options.Log, options.Owner, options.SegmentBytes = n.log, &n.setup.ID, int64(n.setup.SegmentKiB)<<10
 	if retention := n.setup.Retention; !retention.Whole && !n.mayBeArchive() {
@@ -54,6 +55,10 @@ func (n *node) openFolder(options store.Options, doubt string) (state *chain.Sta
 		if err := durable.SyncTree(n.setup.DataDir, unreachable); err != nil { // the programs that copy files do not
 			return nil, fmt.Errorf("syncing the copy: %w", err)
 		}
+		n.unread = nil
+	} else if n.unread != nil {
+		n.log.Warn("nothing vouches for the votes in data_dir, so this validator will vote once it can read that file, or others have sealed without it", "error", n.unread)
+		n.store.Postpone(func() bool { _, unread, err := n.readGuards(); return unread != nil || err != nil })
 	}
 	if state, _, err = n.store.Load(n.setup.Founding, keys.BLS); err != nil {
 		return nil, fmt.Errorf("loading %s: %w", n.setup.DataDir, adviseOnReading(err))
@@ -73,27 +78,32 @@ func (n *node) trailBeside(rosterFile string) string {
 	return filepath.Join(filepath.Dir(rosterFile), fmt.Sprintf("voted-%d-%x", n.setup.ID, n.setup.Founding.Network[:8]))
 }
 
+// readGuards reads the files that guard against a second vote, and says why one cannot be read. An anchor may be all that shows
+// an amendment or an order which the folder lacks.
+func (n *node) readGuards() (stamps *stamp.Keeper, unread, err error) {
+	former := n.trailBeside(cmp.Or(n.setup.FormerRosterFile(), config.RosterFileOf(n.setup.Key)))
+	if stamps, err = stamp.Open(n.setup.DataDir, n.trailBeside(n.setup.RosterFile), n.setup.ID, former); err != nil {
+		return nil, nil, err
+	}
+	unread = stamps.Unread()
+	for _, path := range []string{n.ownAnchor(), n.setup.RosterFile} {
+		if _, err := os.ReadFile(path); disk.Unreadable(err) && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			unread = err
+		}
+	}
+	return stamps, unread, nil
+}
+
 // findDoubt comes before Load, which begins a new segment.
 func (n *node) findDoubt() (_ string, err error) {
-	former := n.trailBeside(cmp.Or(n.setup.FormerRosterFile(), config.RosterFileOf(n.setup.Key)))
-	if n.stamps, err = stamp.Open(n.setup.DataDir, n.trailBeside(n.setup.RosterFile), n.setup.ID, former); err != nil {
+	if n.stamps, n.unread, err = n.readGuards(); err != nil {
 		return "", err
 	}
 	journal, err := n.foundJournal()
 	if err != nil {
 		return "", err
 	}
-	doubt, err := n.stamps.Doubt(journal)
-	if doubt != "" || err != nil || journal.Forgetful {
-		return doubt, err
-	}
-	// One of these may be all that shows an amendment or an order which the folder lacks.
-	for _, path := range []string{n.ownAnchor(), n.setup.RosterFile} {
-		if _, err := anchors.ReadText(path); disk.Unreadable(err) && !errors.Is(err, os.ErrNotExist) {
-			return fmt.Sprint("an anchor cannot be read: ", err), nil
-		}
-	}
-	return "", nil
+	return n.stamps.Doubt(journal)
 }
 
 func (n *node) foundJournal() (stamp.Journal, error) {
@@ -118,7 +128,10 @@ func (n *node) foundJournal() (stamp.Journal, error) {
 // A backup from before a restart order is just like the folder that first began it, and lacks the order's mark. So an order is begun
 // only if it is given to a machine on which the validator has run already. One that came with a restored machine may be an old one.
 func (n *node) settleFolder() error {
-	if given := n.options.Order; given != nil && !n.stamps.Unbroken() {
+	if n.stamps.Unread() != nil && n.unread != nil { // a later start may be able to tell
+		n.staleOrder = true
+		return nil
+	} else if given := n.options.Order; given != nil && !n.stamps.Unbroken() {
 		if err := given.Begun.Set(); err != nil {
 			n.log.Warn("nothing notes that --restart may be older than this disk", "error", err)
 			n.staleOrder = true

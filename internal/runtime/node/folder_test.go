@@ -63,7 +63,6 @@ func TestEveryCommandJudgesAFolderAlike(t *testing.T) {
 			s.DataDir = t.TempDir()
 			return os.CopyFS(s.DataDir, os.DirFS(original))
 		},
-		"an anchor that cannot be read": func(s *config.Setup, _ string) error { return os.Mkdir(filepath.Join(s.DataDir, "roster.json"), 0o700) },
 	}
 	for fault, inflict := range faults {
 		for command, run := range commands {

@@ -122,7 +122,7 @@ func (n *node) obey(order *chain.Restarted) error {
 	if err := checkTrust(n.feed.latest().trust, time.Now()); err != nil { // the seal may be a thief's
 		return err
 	}
-	if err := n.giveUp(order.Trust.Roster); err != nil {
+	if _, err := n.giveUp(order.Trust.Roster); err != nil {
 		return err
 	}
 	n.log.Info("starting again", "reason", order)
@@ -132,19 +132,19 @@ func (n *node) obey(order *chain.Restarted) error {
 	return cmp.Or(n.noteOrder(order.Trust), errReload)
 }
 
-// giveUp has the next start put aside whatever a roster's orders have given up.
-func (n *node) giveUp(roster *ledger.Roster) error {
+// giveUp has the next start put aside whatever a roster's orders have given up, and reports whether there is any.
+func (n *node) giveUp(roster *ledger.Roster) (found bool, err error) {
 	last, err := n.lastHeader()
 	if err != nil || last == nil {
-		return err
+		return false, err
 	}
 	if _, found := last.GivenUp(roster); !found {
-		return nil
+		return false, nil
 	}
 	kept := n.keptBy(roster, last)
 	n.log.Warn("operators have given up blocks that this validator holds, so those move to a folder given-up-N in data_dir",
 		"height", last.Height, "kept", kept, "action", keepGivenUp)
-	return n.store.GiveUp(kept)
+	return true, n.store.GiveUp(kept)
 }
 
 // leaveIfAstray puts the whole log aside, and returns errReload, if it has parted from the one that an order keeps. Such a log

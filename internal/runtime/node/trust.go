@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -55,11 +56,14 @@ func keepDate(fromLog, before proof.Trust) proof.Trust {
 	return fromLog
 }
 
+// errGivenUp is for a log that is too old to wait for a seal under the order. A start goes by its anchors then.
+var errGivenUp = errors.New("start it once, so that it puts the later blocks aside")
+
 // checkLog refuses a log whose last header cannot lead to the trusted roster, or come from it.
 func checkLog(trust proof.Trust, last *proof.Header, next *ledger.Roster) error {
 	if order, found := last.GivenUp(trust.Roster); found {
-		return fmt.Errorf("this validator's log has come to height %d, and its anchors have an order that restarts the log after height %d; "+
-			"keep its folder, and start it on an empty one", last.Height, order.Height)
+		return fmt.Errorf("this validator's log has come to height %d, and its anchors have an order that restarts the log after height %d; %w",
+			last.Height, order.Height, cmp.Or(checkTrust(trust, time.Now()), errGivenUp))
 	}
 	if err := trust.Admits(last, chain.RosterOf(next, last)); err != nil {
 		return adviseOnLog(err)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
@@ -31,7 +32,8 @@ type Keeper struct {
 	found     []stamp
 	last      step
 	trailed   bool  // a trail has been read
-	unread    error // of one that is there
+	torn      error // of one that is damaged
+	unread    error // of one that is there, or of a stamp
 	untrailed bool
 
 	run     uint64
@@ -62,8 +64,15 @@ func Open(folder, trail string, validator ledger.ValidatorID, formerTrails ...st
 			k.last, k.trailed = slices.MaxFunc([]step{k.last, last}, step.compare), true
 		case !disk.Unreadable(err):
 			return nil, err
-		case !errors.Is(err, os.ErrNotExist):
-			k.unread = fmt.Errorf("%s cannot be read: %w", path, err)
+		case errors.Is(err, errDamaged):
+			k.torn = fmt.Errorf("%s: %w", path, err)
+		case !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR):
+			k.unread = err
+		}
+	}
+	for _, s := range k.found { // one that a later run could not delete does not matter
+		if _, err := identityOf(filepath.Join(folder, s.name())); disk.Unreadable(err) && s.run == k.stampedRun() {
+			k.unread = err
 		}
 	}
 	_, err = os.Lstat(filepath.Join(folder, untrailedName))
@@ -80,6 +89,9 @@ func (k *Keeper) stampedRun() (run uint64) {
 	return run
 }
 
+// Unread returns why the stamp or a trail could not be read, or nil. No vote may rest on the folder then, whatever Doubt says.
+func (k *Keeper) Unread() error { return k.unread }
+
 // Doubt says why the folder may lack votes, or returns "".
 func (k *Keeper) Doubt(j Journal) (doubt string, err error) {
 	if j.Empty && len(k.found) == 0 {
@@ -89,7 +101,7 @@ func (k *Keeper) Doubt(j Journal) (doubt string, err error) {
 	if doubt, err = k.copied(j); doubt == "" && err == nil {
 		doubt = k.behind(j)
 	}
-	if doubt == "" && err == nil && !j.Forgetful {
+	if doubt == "" && err == nil && k.unread == nil && !j.Forgetful {
 		k.verdict = cleared
 	}
 	return doubt, err
@@ -98,15 +110,13 @@ func (k *Keeper) Doubt(j Journal) (doubt string, err error) {
 func (k *Keeper) copied(j Journal) (string, error) {
 	for _, s := range k.found {
 		switch actual, err := identityOf(filepath.Join(k.folder, s.name())); {
-		case disk.Unreadable(err) && s.run < k.stampedRun(): // a later run could not delete it
-		case disk.Unreadable(err):
-			return fmt.Sprint("its stamp cannot be read: ", err), nil
-		case err != nil:
-			return "", err
 		case s.validator != k.validator:
 			return fmt.Sprintf("validator %d has voted with it", s.validator), nil
-		case s.identity == identity{}:
+		case s.identity == identity{} && (err == nil || s.run == k.stampedRun()):
 			return "it is marked as restored", nil
+		case disk.Unreadable(err) && (k.unread != nil || s.run < k.stampedRun()):
+		case err != nil:
+			return "", err
 		case !actual.is(s.identity):
 			return "it is a copy", nil
 		}
@@ -122,9 +132,9 @@ func (k *Keeper) behind(j Journal) string {
 	switch {
 	case own.compare(k.last) < 0:
 		return k.trail + " records a later vote"
-	case k.unread != nil:
-		return k.unread.Error()
-	case !k.trailed && !k.untrailed && own.run > 0:
+	case k.torn != nil:
+		return k.torn.Error()
+	case !k.trailed && !k.untrailed && k.unread == nil && own.run > 0:
 		return k.trail + " is missing"
 	}
 	return ""
@@ -151,7 +161,7 @@ func (k *Keeper) Loaded() error {
 // Unbroken reports whether the validator has run here before, and nothing shows that the machine has been lost or set back since.
 // Only then does the absence of a file outside the folder prove anything.
 func (k *Keeper) Unbroken() bool {
-	return k.verdict != disowned && k.unread == nil && (k.trailed || k.untrailed)
+	return k.verdict != disowned && k.torn == nil && (k.trailed || k.untrailed)
 }
 
 // Settle makes the next start find the machine unbroken. It is for a start, once that has acted on Unbroken.

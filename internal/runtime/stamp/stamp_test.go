@@ -71,7 +71,6 @@ func TestOnlyAFolderThatMayLackVotesIsDoubted(t *testing.T) {
 		"a trail that missed the last run":      {func(m *machine) { m.must(m.open().Voting(later)) }, later, ""},
 		"a lost trail":                          {func(m *machine) { m.must(os.Remove(m.trail)) }, voted, "is missing"},
 		"a torn trail":                          {func(m *machine) { m.must(os.WriteFile(m.trail, []byte("9999999999999999999 9 9 00\n"), 0o600)) }, voted, "damaged"},
-		"a trail that cannot be read":           {func(m *machine) { m.trail = m.TempDir() }, voted, "cannot be read"},
 		"a machine without a place for one":     {func(m *machine) { m.trail = filepath.Join(m.TempDir(), "none", "trail"); m.settle(); m.run(later) }, later, ""},
 		"a marked folder":                       {func(m *machine) { m.must(m.open().Disown()) }, later, "marked"},
 		"a marked folder that has been started": {func(m *machine) { m.settle() }, later, ""},
@@ -114,5 +113,11 @@ func TestATrailIsFoundWhereTheLastStartKeptIt(t *testing.T) {
 		if doubt, err := k.Doubt(Journal{End: end}); err != nil || (doubt != "") != doubted {
 			t.Errorf("at %v the doubt is %q: %v", end, doubt, err)
 		}
+	}
+}
+
+func TestATrailThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
+	if k, err := Open(t.TempDir(), t.TempDir(), 0); err != nil || k.Unread() == nil {
+		t.Errorf("the start gave %v", err)
 	}
 }

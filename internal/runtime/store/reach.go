@@ -31,6 +31,18 @@ func (s *journal) Synced() (segment, offset uint64) {
 	return s.wal.active.number, uint64(s.wal.active.durable)
 }
 
+// Postpone is Distrust for a doubt that may pass. The votes stay on the disk, as when those cannot be read, and WorthReloading says
+// when the doubt no longer lasts.
+func (s *Store) Postpone(lasts func() bool) {
+	s.wal.mu.Lock()
+	defer s.wal.mu.Unlock()
+	if s.postponed = lasts; s.wal.live.Floor != nil {
+		s.wal.live.Apply(new(wal.Lost))
+		s.wal.series = interimSeries
+		s.blocks.leaveNewest()
+	}
+}
+
 // Distrust withdraws the Floor that Open found, before Load. The start's first write then makes that durable.
 func (s *journal) Distrust() {
 	s.wal.mu.Lock()

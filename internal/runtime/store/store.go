@@ -87,7 +87,8 @@ type Store struct {
 	root       folder
 	network    mark
 	loaded     loaded
-	cutBack    bool // by this Open
+	postponed  func() bool // nil, unless Postpone has been called
+	cutBack    bool        // by this Open
 }
 
 // holdings is what the folder has, and answers all reads. The other parts share it.

@@ -96,7 +96,7 @@ func (s *Store) regained(height uint64) bool {
 	s.wal.mu.Lock()
 	interim := s.wal.series == interimSeries
 	s.wal.mu.Unlock()
-	interim = interim && !s.owner.staysUnread() && !s.order.staysUnread()
+	interim = interim && !s.owner.staysUnread() && !s.order.staysUnread() && (s.postponed == nil || !s.postponed())
 	s.blocks.mu.Lock()
 	defer s.blocks.mu.Unlock()
 	return height < s.blocks.heightBack || interim && s.blocks.votesBack

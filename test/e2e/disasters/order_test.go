@@ -4,6 +4,8 @@ package disasters
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
@@ -138,5 +141,50 @@ func TestAValidatorWithTheLogThatWasGivenUpRejoins(t *testing.T) {
 			d.t.Errorf("the first log is not kept: %v", err)
 		}
 		d.Audit(audit.Options{})
+	})
+}
+
+// The survivor has been away for longer than the trust period, and its operator has given it a recent anchor.
+func TestASurvivorThatComesVeryLateKeepsItsEarlierBlocks(t *testing.T) {
+	draw(t, 1, 1, four+" --trust-period=40s", func(d *disaster) {
+		survivor, struck := d.Validators[0], d.Validators[1:]
+		d.trade(3)
+		d.backUp(struck)
+		d.trade(3)
+		stop(d.Validators)
+		for _, v := range struck {
+			d.strike(v, false)
+		}
+		start(struck)
+		d.awaitLevel(struck)
+		d.begin(struck, d.Order(struck[0], founding.Changes{}))
+		time.Sleep(time.Minute)
+		anchor, err := os.ReadFile(config.RosterFileOf(d.Dir.ValidatorKey(struck[0].ID)))
+		d.must(errors.Join(err, os.WriteFile(config.RosterFileOf(d.Dir.ValidatorKey(survivor.ID)), anchor, 0o600)))
+		survivor.Start()
+		d.awaitComplete(d.Validators)
+	})
+}
+
+// After a blackout, two validators of four cannot read one of the files that vouch for their votes.
+func TestAGuardThatCannotBeReadCostsTheVotesOnlyMeanwhile(t *testing.T) {
+	draw(t, 1, 4, four, func(d *disaster) {
+		d.trade(1)
+		stop(d.Validators)
+		var hidden []string
+		for _, v := range d.Validators[:2] {
+			pattern := []string{"voted-%d-*", "validator-%d.key.roster"}[d.random.IntN(2)]
+			paths, err := filepath.Glob(filepath.Join(filepath.Dir(d.Dir.ValidatorKey(v.ID)), fmt.Sprintf(pattern, v.ID)))
+			d.must(errors.Join(err, os.Rename(paths[0], paths[0]+"~"), os.Mkdir(paths[0], 0o700)))
+			hidden = append(hidden, paths[0])
+		}
+		start(d.Validators)
+		if time.Sleep(20 * time.Second); status(d.Validators[0]).Voting || status(d.Validators[1]).Voting {
+			d.t.Fatal("it votes although nothing vouches for its folder")
+		}
+		for _, path := range hidden {
+			d.must(errors.Join(os.Remove(path), os.Rename(path+"~", path)))
+		}
+		d.trade(1)
 	})
 }
