@@ -464,3 +464,10 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [893: with `--full-rows`, a short row paid 12 for `12,50`](bug-893-full-rows-pays-a-split-amount.md)
 - [1020: an inquiry about a rejected onward payment got the ACSC of the incoming one](bug-1020-an-onward-payment-got-the-incoming-ones-status.md)
 - [1045: an order forgot a suspension if the lost amendments were long](bug-1045-an-order-forgot-long-amendments.md)
+- [1046: an import could not read a backup on read-only media](bug-1046-an-import-synced-its-source.md)
+- [814: an order that removed validators hid the survivors' shares](bug-814-an-order-that-removed-validators-hid-shares.md)
+- [853: a validator that an amendment moved filled its disk](bug-853-a-moved-validator-filled-its-disk.md)
+- [857: empty validators never came level before a restart order](bug-857-empty-validators-never-came-level.md)
+- [858: after a stretch of the log was lost, no block was dropped again](bug-858-a-lost-stretch-ended-all-dropping.md)
+- [866: an import from shares took memory for each folder, and read their square](bug-866-an-import-from-shares-took-memory-for-each-folder.md)
+- [873: a shorter `retention.keep` could not free a full disk, and reserves stopped dropping early](bug-873-a-shorter-keep-could-not-free-a-full-disk.md)

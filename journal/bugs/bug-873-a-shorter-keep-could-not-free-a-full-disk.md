@@ -9,7 +9,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Cause.** A start writes before it can hear a claim. The number of shards went by the seats, so reserves only added twins.
 
 **Fix.** A start on a nearly full disk first deletes the blocks that are older than `retention.keep`, at or below its `safe` mark, and whose shares it reads back.
-A network that is founded after protocol 6 has a shard for every four validators, and needs as many shards as before.
+That alone freed nothing on a disk of 64 MiB, whose whole log was one segment. So a segment is now at most a sixteenth of its disk.
+A network that is founded under protocol 7 has a shard for every four validators, and needs as many shards as before.
 
 **What else was considered.** A file of ballast would be used up by a supervisor's restarts, before anyone had changed the setting.
 

@@ -82,7 +82,7 @@ func TestANewcomerInheritsAPlace(t *testing.T) {
 func TestReservesLeaveATwelfthOfANewFleetToSpare(t *testing.T) {
 	for seats := 24; seats <= 1000; seats += 4 {
 		for _, n := range []int{seats + 4, seats + seats/12/4*4, seats + seats/3/4*4, 2 * seats} {
-			g := &ledger.Genesis{Protocol: ledger.Protocol6 + 1, Params: ledger.Params{Committees: 1, CommitteeSize: uint16(seats)}, Validators: make([]ledger.Validator, n)}
+			g := &ledger.Genesis{Protocol: ledger.Protocol7, Params: ledger.Params{Committees: 1, CommitteeSize: uint16(seats)}, Validators: make([]ledger.Validator, n)}
 			if code, _ := CodeOf(g); code.Enough(n)+n/4 > n-n/12+1 || code.Enough(seats) > codeFor(seats).Enough(seats) {
 				t.Fatalf("with %d seats and %d validators, %+v takes %d claims", seats, n, code, code.Enough(n)+n/4)
 			}

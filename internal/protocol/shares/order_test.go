@@ -17,7 +17,7 @@ import (
 // restartLog has an order keep every block and remove some validators. Those that are up start again.
 func (f *fleet) restartLog(removed ...*member) {
 	a := f.Network.Order(f.State.Roster(), &f.State.Head().Header).Roster.Amendments[0]
-	order := ledger.Amendment{Restart: a.Restart}
+	order := ledger.Amendment{Restart: a.Restart, LeftOut: a.LeftOut}
 	for _, m := range removed {
 		leaver := f.Network.Roster.Validators[m.id]
 		m.down, leaver.Removed = true, true

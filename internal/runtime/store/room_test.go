@@ -62,3 +62,10 @@ func TestAShorterKeepFreesAFullDisk(t *testing.T) {
 		_ = store.Close()
 	}
 }
+
+func TestASmallDiskHasSeveralSegments(t *testing.T) {
+	store, err := Open(dir, Options{FS: tight{options(created(t)).FS, 64 << 20}})
+	if must(t, errors.Join(err, store.Close())); store.segmentBytes > 8<<20 {
+		t.Errorf("they have %d bytes", store.segmentBytes)
+	}
+}

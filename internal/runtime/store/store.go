@@ -44,7 +44,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// DefaultSegmentBytes bounds what a start must read of the write-ahead log, and is the unit of pruning.
+// DefaultSegmentBytes bounds what a start must read of the write-ahead log, and is the unit of pruning. A small disk has smaller segments.
 const DefaultSegmentBytes = 256 << 20
 
 const maxSegmentBytes = 1 << 30 // offsets have 32 bits, and a segment ends only after a block
@@ -175,6 +175,9 @@ func open(path string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("cannot lock %s; is another validator using it? %w", path, err)
 	}
 	s.root = root
+	if _, total, err := root.fs.Space(root.path); err == nil && options.SegmentBytes == 0 { // a full disk is freed a segment at a time
+		s.segmentBytes = min(s.segmentBytes, max(int64(total/16), 1<<20))
+	}
 	if s.cutBack, err = finishGivingUp(root, options); err == nil {
 		err = s.read(root)
 	}
