@@ -13,7 +13,7 @@ Testers sealed second logs both ways on real processes, with every main gateway'
 | What a client must have seen | Any header; one near the validator's last; one that it saw while that was new | Both of the last two. With only nearness, an empty client reads the snapshots' blocks and then confirms them. Kept only in memory, the difference is lost at that client's next start |
 | How a client knows that a header is new | By its wall clock; by its own nonces | Nonces, which reads use already. A processor with a wrong clock keeps its say on the log |
 | How near | A minute; 100 blocks; either | Either. By time alone, a second blackout just after a long one finds every sighting an hour old |
-| A standby that stopped as the snapshots were taken | Tell operators to start the newest folder first; go by `--standby`; go by who held the generation | The generation. A flag would silence processors whose gateways all have it. A standby that keeps running still counts, since it has seen the stall |
+| A standby that stopped as the snapshots were taken | Tell operators to start the newest folder first; go by `--standby`; go by who held the generation | The generation. A flag would silence processors whose gateways all have it. At first a standby that kept running still counted. [That was wrong](bugs/bug-1061-a-gateway-that-lost-sight-consented.md) |
 | Where the sighting is kept | A file of its own; behind the seal, in the same write | Behind the seal. Two files need an order of writes, and a missing one would have to mean something. 5151f1b8 passes over the extra bytes |
 | A waiver's limit | Half of all object; half of those that have paid; either | Either. With half of all, a trial with one live processor of four would lose an objection that it had |
 

@@ -38,7 +38,7 @@ func (l *LeftOut) Code(c *canon.Codec) {
 // IsZero reports whether an amendment has no LeftOut.
 func (l *LeftOut) IsZero() bool { return l.Date == 0 && l.Accounts == 0 && len(l.Exceptions) == 0 }
 
-// AccountsOf returns how many closed accounts a book gains, as far as it has room.
+// AccountsOf returns the count for one book.
 func (l *LeftOut) AccountsOf(p ProcessorID) uint32 {
 	if i := slices.IndexFunc(l.Exceptions, func(gap AccountGap) bool { return gap.Processor == p }); i >= 0 {
 		return l.Exceptions[i].Accounts
@@ -98,11 +98,20 @@ func (r *Roster) checkLeftOut(a *Amendment) error {
 	return nil
 }
 
+// AccountsLeftOut returns how many closed accounts the roster's order gives a book, as far as that has room. The lost blocks had those of each
+// void order too, and gave out numbers beyond them.
+func (r *Roster) AccountsLeftOut(p ProcessorID) (count uint64) {
+	for _, a := range r.Amendments[r.Order().InForce:] {
+		count += uint64(a.LeftOut.AccountsOf(p))
+	}
+	return count
+}
+
 // leaveOutAccounts adds closed accounts to the draft's books. A payment to one is rejected, until its processor reopens it. They use no quota.
-func (s *State) leaveOutAccounts(l *LeftOut) {
+func (s *State) leaveOutAccounts(ordered *Roster) {
 	for i := range s.draft.Books {
 		book := &s.draft.Books[i]
-		count := min(l.AccountsOf(BookOwner(i)), MaxAccounts-book.Accounts)
+		count := uint32(min(ordered.AccountsLeftOut(BookOwner(i)), uint64(MaxAccounts-book.Accounts)))
 		if count == 0 {
 			continue
 		}

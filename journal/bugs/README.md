@@ -471,3 +471,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [858: after a stretch of the log was lost, no block was dropped again](bug-858-a-lost-stretch-ended-all-dropping.md)
 - [866: an import from shares took memory for each folder, and read their square](bug-866-an-import-from-shares-took-memory-for-each-folder.md)
 - [873: a shorter `retention.keep` could not free a full disk, and reserves stopped dropping early](bug-873-a-shorter-keep-could-not-free-a-full-disk.md)
+- [1060: a second order, which followed the first, gave an account's number away](bug-1060-a-second-order-gave-an-account-away.md)
+- [1061: a gateway that lost sight of the log as the snapshots were taken consented (partly open)](bug-1061-a-gateway-that-lost-sight-consented.md)
+- [1062: after an order, a gateway that had not paid since lost its say](bug-1062-an-order-took-a-gateways-say.md)
+- [1063: a rolling upgrade from 537f0ad could halt](bug-1063-an-upgrade-from-537f0ad-could-halt.md)

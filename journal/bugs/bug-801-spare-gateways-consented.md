@@ -7,8 +7,8 @@ and a second log was sealed while every main gateway still had the lost seal. A 
 
 **Cause.** Consent meant "I know of no later block", and a client that knows nothing can say that.
 
-**Fix.** [The rule](../who-may-vouch-for-a-restored-fleet.md): a client consents only with a *sighting*, a header that it saw while that was new, near the validator's last. A folder keeps a sighting only while it is
-the processor's writer. A client also names its anchor's header if the validator lacks it. One that holds a restart order consents to that order.
+**Fix.** [The rule](../who-may-vouch-for-a-restored-fleet.md): a client consents only with a *sighting*, a header that it saw while that was new, near the validator's last. Only the processor's writer
+has one. A client also names its anchor's header if the validator lacks it. One that holds a restart order consents to that order.
 
 **Tests.** `TestOnlyWholeDisksGoOnWithoutAnOrder` draws the protocol, the snapshots' ages and the gateways for whole programs. `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter`, `TestOnlyAClientThatWatchedTheLogStopConsents`,
 `TestAClientThatHoldsARestartOrderConsentsToIt`, and the simulator's `snapshots`, with three planted bugs that put the old rules back.

@@ -59,7 +59,7 @@ func statusAfterOutage(t *testing.T, validators []*memfleet.Validator) (status n
 
 func TestAfterABlackoutHalfOfTheProcessorsMustSpeak(t *testing.T) {
 	withProcessorsGone(t, func(t *testing.T, f *memfleet.Fleet) {
-		f.Client(1, client.Options{})
+		payWithin(t, f.Client(1, client.Options{}), 1, 20*time.Second)
 		stopped := f.Gateway(2, gateway.Config{})
 		time.Sleep(5 * time.Second)
 		stopped.Kill()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
@@ -189,4 +190,45 @@ func (d *disaster) restartByOrder() {
 		g.Start()
 	}
 	d.mustPay("after the order", 0)
+}
+
+// An order ends every generation, and gives none to another client.
+func TestGatewaysThatHaveNotPaidSinceAnOrderKeepTheirSay(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=3 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+		d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1062))}
+		for p := range 3 {
+			d.mains = append(d.mains, f.Gateway(ledger.ProcessorID(p), gateway.Config{}))
+			d.mustPay("at first", p)
+		}
+		f.RestartLog()
+		time.Sleep(3 * time.Minute)
+		d.blackout()
+	})
+}
+
+// The processor's writer dies as the snapshots are taken, and a standby takes its payments. To that folder, the snapshots are a blackout.
+func TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+		d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1061))}
+		d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+		d.spares = []*memfleet.Gateway{f.Gateway(0, gateway.Config{Standby: true})}
+		d.mustPay("at first", 0)
+		time.Sleep(time.Second)
+		d.mains[0].Kill()
+		var snapshots []func()
+		for _, v := range f.Validators {
+			snapshots = append(snapshots, v.Snapshot())
+		}
+		if !d.pays(0, d.spares[0]) {
+			t.Fatal("the standby cannot pay")
+		}
+		d.stopAll()
+		for _, restore := range snapshots {
+			restore()
+		}
+		d.startValidators()
+		d.mains[0].Start()
+		time.Sleep(20 * time.Second)
+		expected.Require(t, !d.statuses()[0].Current, "the snapshots have resumed")
+	})
 }

@@ -38,13 +38,14 @@ func TestNothingNewPassesForSomethingLost(t *testing.T) {
 				})
 			}
 			kept, known := first+1+random.Uint64N(s.State.Height()-first), s.State.Books().Pending
-			if forgets && life == 1 {
-				kept = 1 + random.Uint64N(lastOrder)
-				known = known.After(0)
+			if life == 1 && (forgets || random.IntN(2) == 0) { // the first order's whole log is lost
+				if kept = 1 + random.Uint64N(lastOrder); forgets {
+					known = known.After(0)
+				}
 			}
 			s, lastOrder, date = s.Backup(kept), kept, date+1+random.Int64N(3600)
 			a := *s.Network.Order(known, &s.State.Head().Header).Roster.Amendments[len(known.Amendments)]
-			a.LeftOut.Date, a.Approvals = date, nil
+			a.LeftOut.Date, a.LeftOut.Accounts, a.Approvals = date, 15, nil // no log opens more
 			if err := s.State.Obey(s.Network.Amended(known, a)); err != nil {
 				t.Fatal(err)
 			}

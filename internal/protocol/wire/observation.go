@@ -5,8 +5,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Inquiry asks a processor or a validator what it last saw of the log, and what time it is. Only a validator under protocol 6 or
-// later sends one, so whoever gets it may answer, whatever it knows of the protocol in force.
+// Inquiry asks a processor or a validator what it last saw of the log, and what time it is. It is sent under every protocol.
 type Inquiry struct {
 	Nonce  ledger.Nonce // of the asker's start
 	Height uint64       // the asker's; a client that has a later seal shows that too

@@ -93,8 +93,8 @@ func TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter(t *testing.T) {
 	w.stalled = true
 	w.run(5 * time.Second)
 	height := w.State.Height()
-	if word, _ := running.inquire(height); word == nil || word.Height != height || word.Time != w.State.Time() {
-		t.Errorf("a standby that has watched the log stop at height %d answers %+v", height, word)
+	if word, _ := running.inquire(height); word == nil || word.Time != 0 {
+		t.Errorf("a standby, which may only have been cut off, answers %+v", word)
 	}
 	for _, name := range []string{"writer", "standby", "deposed", "empty", "empty"} { // the second time, it has what it has learnt
 		u := start(name)

@@ -113,7 +113,9 @@ func model(s *testnet.Sealer, until uint64) (history string, balances []string) 
 	for _, b := range s.Blocks {
 		if n := len(b.Order); n > 0 && until > b.Order[n-1].Restart.Position {
 			for book := range len(s.State.Roster().Former(b.Header.Roster).Processors) + 1 {
-				counts[ledger.BookOwner(book)] += b.Order[n-1].LeftOut.Accounts
+				for _, a := range b.Order {
+					counts[ledger.BookOwner(book)] += a.LeftOut.Accounts
+				}
 			}
 		}
 		b.Each(func(bundle *ledger.Bundle, l *ledger.Logged) {

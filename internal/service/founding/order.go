@@ -102,9 +102,9 @@ func (r *Review) describeOrder(a *ledger.Amendment) {
 	r.say("leave out the positions up to %d, which no log can have passed by %s", r.After.Skipped(), time.Unix(left.Date, 0).UTC().Format(time.RFC3339))
 	total := uint64(0)
 	for book := range len(r.After.Processors) + 1 {
-		total += uint64(left.AccountsOf(ledger.BookOwner(book)))
+		total += r.After.AccountsLeftOut(ledger.BookOwner(book))
 	}
-	r.say("close the next %d account numbers of each processor, since the lost blocks may have given those out; in all they take %d MiB of each validator's memory",
+	r.say("close the next %d account numbers of each processor, beyond those of any order that this one replaces, since the lost blocks may have given those out; in all they take %d MiB of each validator's memory",
 		left.Accounts, total>>17)
 	for _, gap := range left.Exceptions {
 		r.say("for processor %d, close %d in place of that many", gap.Processor, gap.Accounts)

@@ -50,7 +50,7 @@ type SealKeeper interface {
 	LastSighting() Sighting
 }
 
-// Sighting is what a folder can vouch for after a restart: the last header that it saw while that was new, as its processor's writer.
+// Sighting is what a client, or its folder, can vouch for: the last header that it saw while that was new, as its processor's writer.
 // The header's fields are zero if it has seen none, or if another client has become the writer since, and so may have seen more.
 type Sighting struct {
 	Height     uint64

@@ -23,7 +23,7 @@ type Witness struct {
 	seal    *proof.Sealed  // the highest that has been verified, in this run or an earlier one; nil if there is none
 	place   chain.Place    // of that seal
 	movedAt time.Time      // when a block last came
-	seen    env.Sighting   // see word.go
+	seen    env.Sighting   // if there is no keeper; see word.go
 
 	recent  *proof.Header // see Recent
 	started time.Time
@@ -45,7 +45,7 @@ func (f *Fetcher) NewWitness(stored func() [2]env.Cursor) *Witness {
 	w.shown, w.invited, w.started = map[ledger.ValidatorID]bool{}, map[ledger.ValidatorID]bool{}, f.env.Now
 	w.abridged = map[ledger.ValidatorID]bool{}
 	if w.keeper, _ = f.env.Config.Index.(env.SealKeeper); w.keeper != nil {
-		if w.seal, w.seen = w.keeper.LastSeal(), w.keeper.LastSighting(); w.seal != nil {
+		if w.seal = w.keeper.LastSeal(); w.seal != nil {
 			w.place = chain.PlaceOf(&w.seal.Header)
 		}
 	}

@@ -1,0 +1,17 @@
+# 1061: a gateway that lost sight of the log as the snapshots were taken consented (partly open)
+
+Date: 2027-01-10. Commit: 1291c4ac. Status: current.
+
+**How it showed.** A model that tested the fix of [801](bug-801-spare-gateways-consented.md) sealed a second log in two ways. Running standbys were cut off as the snapshots were taken, as when a second site loses its link, and spoke first afterwards.
+Or the main gateways died at that moment, their standbys took the payments, and the mains were started first.
+
+**Cause.** To a client, a cut and a blackout look alike: its links fail, and no block comes.
+
+**Fix.** A standby has no sighting, even while it runs. If the writer is cut off and nobody takes over, its processor has been given no later receipt.
+
+**Still open.** A writer that died, or was cut off and replaced, has just the folder that it would have after a blackout. Only its standby knows better. Validators could wait for every gateway of a processor, but cannot know how many there are,
+and a list in the restored state would be the snapshot's own claim. It takes half of the processors to fail over within the minute before the snapshots.
+
+**Tests.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter`. `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` is expected to fail.
+
+**Cost.** A processor whose writer is destroyed in a blackout is silent, although its standby survives.
