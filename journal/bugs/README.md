@@ -475,3 +475,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1061: a gateway that lost sight of the log as the snapshots were taken consented (partly open)](bug-1061-a-gateway-that-lost-sight-consented.md)
 - [1062: after an order, a gateway that had not paid since lost its say](bug-1062-an-order-took-a-gateways-say.md)
 - [1063: a rolling upgrade from 537f0ad could halt](bug-1063-an-upgrade-from-537f0ad-could-halt.md)
+- [1121: a resumed audit cut the blocks behind one damaged seal](bug-1121-resumed-audit-cuts-behind-damage.md)
+- [1122: `pay` took results that it could not read for none](bug-1122-pay-ignores-edited-results.md)
+- [1123: `pay` withheld a row that was paid, and the cure paid it twice](bug-1123-pay-withholds-a-paid-row.md)

@@ -8,7 +8,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Cause.** A resumed audit cut every export back to the saved progress, on the assumption that the log could be read again.
 
-**Fix.** The raw log and its seals are not cut. As each block is executed again, `passTail` compares it with the one in the file, and counts that as written if its seal verifies. It cuts only at a record that is not a whole, sealed block.
+**Fix.** The raw log and its seals are not cut. As each block is executed again, `passTail` compares it with the one in the file, and counts that as written if its seal verifies. A record that is not a whole, sealed block is [mended in its place](bug-1121-resumed-audit-cuts-behind-damage.md).
 If the file has another sealed block there, as after a restart order, the audit stops and leaves it.
 
 **Also considered.** Waiting for the first block is not enough, since restored validators serve a shorter log. Moving the tail to another file would hide it from the guide's `node import`, and copying the whole export at each start costs too much.

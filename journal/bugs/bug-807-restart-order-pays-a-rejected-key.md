@@ -9,7 +9,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Cause.** An order frees the keys of rejections too. The log cannot know them, so only the sender's own records can keep such a key from being used again, and neither the guide nor `pay` asked those.
 
 **Fix.** The guide has a table of what to send again, by the answer that each key had: rejections, holds, answers, returns, deadlines, openings and a thief's keys.
-`pay` now sends no row again once the run has its result, so an order in the midst of a run does no harm. If the log has been restarted, it reads the earlier results first, and marks as `withheld` each row whose latest result is a refusal from before the last order.
+`pay` now sends no row again once the run has its result, so an order in the midst of a run does no harm. If the log has been restarted, it reads the earlier results first, and marks as `withheld` each row that they show as refused before the last order, [unless the log has it](bug-1123-pay-withholds-a-paid-row.md).
 
 **Also considered.** Passing over every row that the results show as failed would block a file that had been tried on a test network. Repeating the old result in place of `withheld` would claim what the log may no longer say.
 
@@ -17,4 +17,4 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Test.** `TestNoRowThatWasTurnedDownIsPaidAfterARestartOrder` draws outcomes and orders, between runs and within the first, for a CSV and a pain.001. It failed without the fix for 59 seeds of 60.
 
-**Cost.** On a log that has had an order, each run reads its earlier results twice. A pain.001 that is sent again goes in more parts, since it leaves out the rows that are final.
+**Cost.** On a log that has had an order, each run reads its earlier results. A pain.001 that is sent again goes in more parts, since it leaves out the rows that are final.

@@ -1,13 +1,16 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -61,4 +64,56 @@ func TestAResumedAuditCutsNoWholeBlockOutOfItsRawLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Either file has lost its end, or a sector, beyond the saved progress.
+func TestAResumedAuditKeepsTheBlocksBehindDamage(t *testing.T) {
+	s := history(testnet.Shape{}, 20)
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, o, backup := rand.New(rand.NewPCG(seed, 0)), options(s), t.TempDir()
+			serve := func(blocks []*proof.Block) Options { o.Sources = []Source{memory{"memory", blocks}}; return o }
+			o.State, o.Files = t.TempDir(), filesIn(t.TempDir())
+			const saved = 4
+			run(t, serve(s.Blocks[:saved]))
+			name := []string{o.Files.Raw, SealsOf(o.Files.Raw)}[seed%2]
+			from := len(read(t, name))
+			if err := os.CopyFS(backup, os.DirFS(o.State)); err != nil {
+				t.Fatal(err)
+			}
+			run(t, serve(s.Blocks))
+			if err := errors.Join(os.RemoveAll(o.State), os.Rename(backup, o.State)); err != nil {
+				t.Fatal(err)
+			}
+			whole := read(t, name)
+			damaged, at := []byte(whole), from+random.IntN((len(whole)-from)/2)
+			if clear(damaged[at:min(at+sectorBytes, len(damaged))]); random.IntN(2) == 0 {
+				damaged = damaged[:at]
+			}
+			write(t, name, string(damaged))
+			before := importable(t, o.Files.Raw, s.Blocks)
+			run(t, serve(s.Blocks[:saved+1+random.IntN(len(s.Blocks)-saved-1)]))
+			if after := importable(t, o.Files.Raw, s.Blocks); slices.ContainsFunc(before, func(height uint64) bool { return !slices.Contains(after, height) }) {
+				t.Errorf("the export had the blocks %v, and has %v", before, after)
+			}
+			if run(t, serve(s.Blocks)); read(t, name) != whole {
+				t.Error("the export is not mended")
+			}
+		})
+	}
+}
+
+func importable(t *testing.T, raw string, log []*proof.Block) (heights []uint64) {
+	x, err := OpenIndexed(raw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.Close()
+	for _, want := range log {
+		if b, err := x.Block(want.Header.Height); err == nil && bytes.Equal(canon.Encode(b), canon.Encode(want)) {
+			heights = append(heights, b.Header.Height)
+		}
+	}
+	return heights
 }

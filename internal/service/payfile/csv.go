@@ -13,6 +13,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/sheet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -93,7 +95,7 @@ func ReadCSV(text []byte, layout Layout, batch int) (*File, error) {
 	if err := f.CheckTotal(layout.Total); err != nil {
 		return nil, err
 	}
-	f.first = leastWelcome(f.Rows)
+	f.first, f.inLog = leastWelcome(f.Rows), f.lookUp
 	f.request = func(start, end int) (sender, int) {
 		return func(ctx context.Context, c *api.Caller, wait time.Duration) error {
 			var rows []*Row
@@ -145,6 +147,35 @@ func checkReference(text string) error {
 		return fmt.Errorf("reference %.70q has more than %d bytes", text, ledger.MaxReference)
 	}
 	return client.CheckReference(text)
+}
+
+// lookUp finds no key if the token may not read.
+func (f *File) lookUp(ctx context.Context, c *api.Caller, wait time.Duration, rows []int) ([]bool, error) {
+	const atOnce = 64 // since the answer for a key that is missing waits for a seal
+	logged := make([]bool, len(rows))
+	asking, failed := errgroup.WithContext(ctx)
+	asking.SetLimit(atOnce)
+	for n := 0; n < len(rows) && failed.Err() == nil; n++ {
+		asking.Go(func() error {
+			var result api.Result
+			path := fmt.Sprintf("/v1/transfers/%s?wait=%v", f.Rows[rows[n]].Key, min(askFor, wait))
+			err := persist(failed, c, wait, func() error {
+				err := c.Get(failed, path, &result)
+				if err == nil && result.Status == api.Pending {
+					return fmt.Errorf("the key %s is pending", result.Key)
+				}
+				return err
+			})
+			if logged[n] = err == nil && result.Status == api.Committed; isCode(err, api.UnknownKey) {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := cmp.Or(asking.Wait(), ctx.Err()); !isCode(err, api.MissingScope) {
+		return logged, err
+	}
+	return make([]bool, len(rows)), nil
 }
 
 func (f *File) sendJSON(ctx context.Context, c *api.Caller, wait time.Duration, rows []*Row) error {

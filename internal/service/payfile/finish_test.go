@@ -47,6 +47,9 @@ func TestAFileIsFinishedAfterABankHasLeftOnlyIfItsRowsAreLogged(t *testing.T) {
 				}
 			}
 			w.fault = func(r *http.Request) error {
+				if r.Method != http.MethodPost {
+					return nil
+				}
 				body, _ := io.ReadAll(r.Body)
 				if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Count(body, []byte("Salary")) > 20 {
 					return api.Problemf(api.TooLarge, "too many")

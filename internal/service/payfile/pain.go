@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -20,27 +21,49 @@ func Directory(ctx context.Context, c *api.Caller, wait time.Duration) (*api.Dir
 
 // ReadInitiation checks a whole pain.001 as a gateway with a directory would. A request will have up to batch rows, unless that is zero.
 func ReadInitiation(text []byte, directory *api.Directory, batch int) (*File, error) {
-	return readInitiation(text, directory, batch, func(*iso20022.File, int, int) ([]Row, error) { return nil, nil })
-}
-
-// ResumeInitiation is ReadInitiation, but takes a row that can no longer be routed if the log has it already.
-func ResumeInitiation(ctx context.Context, c *api.Caller, wait time.Duration, text []byte, directory *api.Directory, batch int) (*File, error) {
-	return readInitiation(text, directory, batch, func(whole *iso20022.File, start, end int) (rows []Row, err error) {
-		for ; ; end = (start + end) / 2 {
-			part, count := whole.Part(start, end)
-			rows = make([]Row, count)
-			err = persist(ctx, c, wait, func() error { return message{rows, part, onlyLogged}.send(ctx, c, min(watchEvery, wait)) })
-			if !api.IsTooLarge(err) || count == 1 {
-				return rows, err
-			}
-		}
-	})
+	return ResumeInitiation(context.Background(), nil, 0, text, directory, batch)
 }
 
 const onlyLogged = "&only_logged=true"
 
-// readInitiation is given a function that returns what the log has of some rows, or of the first of them.
-func readInitiation(text []byte, directory *api.Directory, batch int, inLog func(whole *iso20022.File, start, end int) ([]Row, error)) (*File, error) {
+// askOnlyLogged is File.inLog for a pain.001.
+func askOnlyLogged(ctx context.Context, c *api.Caller, wait time.Duration, whole *iso20022.File, rows []int) (logged []bool, _ error) {
+	for most := iso20022.MaxTransactions; len(logged) < len(rows); {
+		start := rows[len(logged)]
+		part, count := whole.Part(start, min(start+most, rows[len(rows)-1]+1))
+		asked := make([]Row, count)
+		err := persist(ctx, c, wait, func() error {
+			// A row is pending also if the gateway could not look, so its word counts only if it is current before and after.
+			if err := checkCurrent(ctx, c); err != nil {
+				return err
+			} else if err := (message{asked, part, onlyLogged}).send(ctx, c, min(askFor, wait)); err != nil {
+				return err
+			}
+			return checkCurrent(ctx, c)
+		})
+		if api.IsTooLarge(err) && count > 1 {
+			most = count / 2
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for len(logged) < len(rows) && rows[len(logged)] < start+count {
+			logged = append(logged, asked[rows[len(logged)]-start].Position != 0)
+		}
+	}
+	return logged, nil
+}
+
+func checkCurrent(ctx context.Context, c *api.Caller) error {
+	var now api.Health
+	if err := c.Get(ctx, "/v1/status", &now); err != nil || now.Current {
+		return err
+	}
+	return errBehind
+}
+
+// ResumeInitiation is ReadInitiation, but takes a row that can no longer be routed if a gateway says that the log has it already.
+func ResumeInitiation(ctx context.Context, c *api.Caller, wait time.Duration, text []byte, directory *api.Directory, batch int) (*File, error) {
 	scheme := iso20022.Scheme{Currency: iso20022.Currency{Code: directory.Currency, Digits: directory.Digits}, Directory: iso20022.Directory{}}
 	for _, bank := range directory.Banks {
 		scheme.Directory[bank.BIC] = bank.Account
@@ -50,9 +73,21 @@ func readInitiation(text []byte, directory *api.Directory, batch int, inLog func
 		return nil, fault
 	}
 	f := &File{Rows: make([]Row, len(whole.Transactions)), batch: min(cmp.Or(batch, iso20022.MaxTransactions), iso20022.MaxTransactions)}
+	f.inLog = func(ctx context.Context, c *api.Caller, wait time.Duration, rows []int) ([]bool, error) {
+		return askOnlyLogged(ctx, c, wait, whole, rows)
+	}
+	var stranded []int
+	for i := range whole.Transactions {
+		if t := &whole.Transactions[i]; c != nil && t.Fault != nil && t.Identified && (t.FromRouted || t.ToRouted) {
+			stranded = append(stranded, i)
+		}
+	}
+	logged, err := f.inLog(ctx, c, wait, stranded)
+	if err != nil {
+		return nil, fmt.Errorf("transaction %d: %w; the gateway does not say whether it was paid before: %w", stranded[0]+1, whole.Transactions[stranded[0]].Fault, err)
+	}
 	var found faults
-	var logged []Row // from the row at loggedFrom on
-	loggedFrom, first := 0, (*Row)(nil)
+	var first *Row
 	for i := 0; i < len(f.Rows) && !found.full(); i++ {
 		t, r := &whole.Transactions[i], &f.Rows[i]
 		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
@@ -62,17 +97,9 @@ func readInitiation(text []byte, directory *api.Directory, batch int, inLog func
 			f.batch = min(f.batch, cmp.Or(batch, usualWave))
 		}
 		f.Imminent = f.Imminent || t.Imminent
-		if t.Fault != nil && t.Identified && (t.FromRouted || t.ToRouted) {
-			if i >= loggedFrom+len(logged) {
-				var err error
-				if logged, err = inLog(whole, i, min(i+iso20022.MaxTransactions, len(f.Rows))); err != nil {
-					return nil, fmt.Errorf("transaction %d: %w; the gateway does not say whether it was paid before: %w", r.Line, t.Fault, err)
-				}
-				loggedFrom = i
-			}
-			if r.unroutable = len(logged) > 0 && logged[i-loggedFrom].Position != 0; r.unroutable {
-				continue
-			}
+		if n, asked := slices.BinarySearch(stranded, i); asked && logged[n] {
+			r.unroutable = true
+			continue
 		}
 		if t.Fault != nil && t.PaddedAccount && t.Derived {
 			found = append(found, fmt.Errorf("transaction %d: %w; if this file was ever sent before, first look up what it paid, "+

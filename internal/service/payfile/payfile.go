@@ -56,6 +56,8 @@ type File struct {
 	request func(start, end int) (send sender, count int)
 	// inquiry is request for a file that has holds, but pays nothing.
 	inquiry func(start, end int) (sender, int)
+	// inLog reports which of some rows the log has, and pays nothing. The rows ascend.
+	inLog func(ctx context.Context, c *api.Caller, wait time.Duration, rows []int) ([]bool, error)
 
 	began      *uint64 // the log's position before this run, if that is known
 	answered   atomic.Int64
@@ -112,6 +114,8 @@ func (f *File) doubtForgotten() (spans []span) {
 	return spans
 }
 
+var errBehind = errors.New("the gateway is behind the log")
+
 // begin learns where the log stands, since a key's result does not say whether this run has logged it.
 func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) error {
 	var now api.Health
@@ -125,7 +129,7 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 		if err = c.Get(ctx, "/v1/status", &now); isCode(err, api.MissingScope) {
 			return nil
 		} else if err == nil && !now.Current {
-			return errors.New("the gateway is behind the log")
+			return errBehind
 		}
 		return err
 	})
@@ -139,7 +143,7 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 	if err := f.checkLimits(now.Limits); err != nil {
 		return err
 	}
-	return f.withhold()
+	return f.withhold(ctx, c, wait)
 }
 
 func isCode(err error, code api.Code) bool {

@@ -3,6 +3,7 @@ package payfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // This file saves results beside those of earlier runs. Once a gateway has forgotten a key, they are the only record of its row.
@@ -108,12 +110,27 @@ type record struct {
 	payment, result uint64
 	status          api.Status
 	position        uint64
-	outcome         string
-	keyless         bool
+	key, outcome    string
+	asWritten       bool // as far as its cells show
 	logged          bool // and final
 }
 
 var recordSeed = maphash.MakeSeed()
+
+var statuses = []api.Status{api.Committed, rejected, api.Conflict, api.Pending, api.Forgotten, unsent, Withheld}
+
+// namesARow reports whether some cells have escaped what spreadsheets do to long numbers and to accounts.
+func namesARow(key, from, to, amount string) bool {
+	if key != "" {
+		parsed, err := ledger.ParseKey(key)
+		return err == nil && parsed.String() == key
+	}
+	isAccount := func(cell string) bool {
+		account, err := ledger.ParseAccount(cell)
+		return cell == "" || err == nil && account.String() == cell
+	}
+	return isAccount(from) && isAccount(to) && fits(amountColumn, amount)
+}
 
 // readRecords ends with a zero record at the first line that has not the form of results.
 func readRecords(r io.Reader, visit func(record)) error {
@@ -130,12 +147,13 @@ func readRecords(r io.Reader, visit func(record)) error {
 			return err
 		}
 		key, from, to, amount, status, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[8]
-		position, _ := strconv.ParseUint(c[6], 10, 64) // it may have none
+		position, err := strconv.ParseUint(cmp.Or(c[6], "0"), 10, 64)
 		visit(record{
 			payment: maphash.Comparable(recordSeed, [...]string{key, from, to, amount, reference}),
 			result:  maphash.Comparable(recordSeed, [8]string(c[1:])), // a row may move to another line
-			status:  status, position: position, outcome: c[7], keyless: key == "",
-			logged: status == api.Committed || (status == rejected || status == Withheld) && position != 0,
+			status:  status, position: position, key: key, outcome: c[7],
+			asWritten: err == nil && slices.Contains(statuses, status) && (!turnedDown(status, c[7]) || namesARow(key, from, to, amount)),
+			logged:    status == api.Committed || (status == rejected || status == Withheld) && position != 0,
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -28,8 +30,10 @@ func turnedDown(status api.Status, outcome string) bool {
 		status == rejected || status == api.Conflict || status == Withheld
 }
 
-// rowName tells apart the rows of one file that have no key and are otherwise alike.
+// rowName is what a refusal is recorded under. That is a row's key, unless it has none or the key names another payment. Rows that have
+// no key may be alike in all else, and are then told apart by their order.
 type rowName struct {
+	key     string
 	payment uint64
 	nth     int
 }
@@ -37,39 +41,52 @@ type rowName struct {
 // namer names the records of one file in turn.
 type namer map[uint64]int
 
-func (n namer) name(r *record) rowName {
-	if !r.keyless {
-		return rowName{payment: r.payment}
+func (n namer) names(r *record) (byKey, byPayment rowName) {
+	if r.key != "" {
+		return rowName{key: r.key}, rowName{payment: r.payment}
 	}
 	n[r.payment]++
-	return rowName{r.payment, n[r.payment]}
+	byPayment = rowName{payment: r.payment, nth: n[r.payment]}
+	return byPayment, byPayment
 }
 
-// withhold marks the rows that earlier results show as turned down before the log's last restart order. A result without
-// a position may be from any time.
-func (f *File) withhold() error {
+// withhold marks the rows that earlier results show as turned down before the log's last restart order, and that the log lacks now.
+func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration) error {
 	if f.began == nil || *f.began < ledger.PositionStep {
 		return nil
 	}
 	names, err := resultFiles(f.Earlier)
-	latest := map[rowName]record{}
-	for _, refusals := range []bool{true, false} { // in two passes, since the rows that were paid may be millions
-		for _, name := range names {
-			err = cmp.Or(err, readLatest(name, refusals, latest))
-		}
+	refusals := map[rowName]record{}
+	for _, name := range names {
+		err = cmp.Or(err, readRefusals(name, *f.began, refusals))
 	}
 	if err != nil {
 		return fmt.Errorf("the log has been restarted, so earlier results must be read before anything is submitted: %w", err)
+	} else if len(refusals) == 0 {
+		return nil
 	}
+	var doubted []int
+	var why []record
 	i, rows := -1, namer{} // the heading comes first
-	return readRecords(bytes.NewReader(f.Results()), func(r record) {
-		v, known := latest[rows.name(&r)]
-		if i >= 0 && known && turnedDown(v.status, v.outcome) && v.position/ledger.PositionStep < *f.began/ledger.PositionStep {
-			f.Rows[i].Status, f.Rows[i].Position, f.Rows[i].Outcome = Withheld, v.position, cmp.Or(v.outcome, string(v.status))
-			f.answered.Add(1)
+
+	_ = readRecords(bytes.NewReader(f.Results()), func(r record) { // memory cannot fail
+		byKey, byPayment := rows.names(&r)
+		if refusal := cmp.Or(refusals[byKey], refusals[byPayment]); i >= 0 && refusal.status != "" {
+			doubted, why = append(doubted, i), append(why, refusal)
 		}
 		i++
 	})
+	logged, err := f.inLog(ctx, c, wait, doubted)
+	if err != nil {
+		return fmt.Errorf("the log has been restarted, and the gateway does not say which of the rows that were turned down it has: %w", err)
+	}
+	for n, i := range doubted {
+		if !logged[n] { // one that is logged gets the log's own answer
+			f.Rows[i].Status, f.Rows[i].Position, f.Rows[i].Outcome = Withheld, why[n].position, cmp.Or(why[n].outcome, string(why[n].status))
+			f.answered.Add(1)
+		}
+	}
+	return nil
 }
 
 // resultFiles returns the files that Save may have written for some names.
@@ -89,8 +106,8 @@ func resultFiles(names []string) (files []string, _ error) {
 	return slices.Compact(files), nil
 }
 
-// readLatest notes a file's refusals, or else its later results of the rows that have one.
-func readLatest(name string, refusals bool, latest map[rowName]record) error {
+// readRefusals notes a file's refusals from before the order that a position follows. One without a position may be from any time.
+func readRefusals(name string, now uint64, refusals map[rowName]record) error {
 	file, err := os.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -98,12 +115,19 @@ func readLatest(name string, refusals bool, latest map[rowName]record) error {
 		return err
 	}
 	defer file.Close()
-	rows := namer{}
-	return readRecords(bufio.NewReaderSize(file, 1<<20), func(r record) {
-		row, down := rows.name(&r), turnedDown(r.status, r.outcome)
-		if last, has := latest[row]; down == refusals && (down && !has || has && (down || r.logged) && r.position > last.position) {
-			r.status, r.outcome = api.Status(strings.Clone(string(r.status))), strings.Clone(r.outcome)
-			latest[row] = r
+	rows, count, altered := namer{}, 0, error(nil)
+	err = readRecords(bufio.NewReaderSize(file, 1<<20), func(r record) {
+		if count++; !r.asWritten && (count > 1 || r.status != "status") && altered == nil {
+			altered = fmt.Errorf("row %d of %s is not as this command writes it; put that file back as it was, "+
+				"or move it aside and take the rows that were turned down out of the file to pay", count, name)
+		}
+		name, byPayment := rows.names(&r)
+		if r.status == api.Conflict || r.outcome == string(api.Conflict) {
+			name = byPayment
+		}
+		if turnedDown(r.status, r.outcome) && r.position/ledger.PositionStep < now/ledger.PositionStep {
+			refusals[name] = r
 		}
 	})
+	return cmp.Or(err, altered)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -29,6 +30,7 @@ type forgetful struct {
 	position uint64
 	log      map[int]api.Result
 	told     map[int]bool // that it was turned down
+	learnt   time.Time    // until when it finds no row of a pain.001
 	run      int          // from the third on, it would pay every row
 }
 
@@ -70,9 +72,20 @@ func (g *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 	g.Lock()
 	defer g.Unlock()
 	out := httptest.NewRecorder()
-	if r.URL.Path == api.CatchUpPath {
-		fmt.Fprintf(out, `{"position": %d}`, g.position)
+	if r.URL.Path == api.CatchUpPath || r.URL.Path == "/v1/status" {
+		fmt.Fprintf(out, `{"position": %d, "current": %t}`, g.position, time.Now().After(g.learnt))
 		return out.Result(), nil
+	}
+	if key, isLookUp := strings.CutPrefix(r.URL.Path, "/v1/transfers/"); isLookUp {
+		row, _ := strconv.Atoi(key)
+		var answer any = g.log[row]
+		if g.log[row].Position == 0 {
+			problem := api.Problemf(api.UnknownKey, "it is not logged")
+			out.WriteHeader(problem.Status)
+			answer = problem
+		}
+		err := json.NewEncoder(out).Encode(answer)
+		return out.Result(), err
 	}
 	body, err := io.ReadAll(r.Body)
 	var answer api.Results
@@ -82,8 +95,8 @@ func (g *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 		result, logged := g.log[row]
 		if !r.URL.Query().Has("only_logged") {
 			result = g.submit(row)
-		} else if !logged {
-			result.Status = api.Pending
+		} else if !logged || time.Now().Before(g.learnt) {
+			result = api.Result{Status: api.Pending}
 		}
 		result.Key = ledger.KeyOf(uint64(row))
 		answer.Results = append(answer.Results, result)
@@ -130,5 +143,52 @@ func TestNoRowThatWasTurnedDownIsPaidAfterARestartOrder(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// afterAnOrder pays a file of three rows, of which results say that the second was turned down before an order. The log has lost that.
+func afterAnOrder(t *testing.T, read func(*testing.T, int) *payfile.File, change func(g *forgetful, file *payfile.File, results string) string) (*payfile.File, *forgetful, error) {
+	g := &forgetful{Rand: rand.New(rand.NewPCG(0, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: 2 * ledger.PositionStep}
+	earlier, file, name := read(t, 3), read(t, 3), filepath.Join(t.TempDir(), "paid.csv")
+	for i, outcome := range []string{"posted", "insufficient_funds", "posted"} {
+		earlier.Rows[i].Status, earlier.Rows[i].Position, earlier.Rows[i].Outcome = api.Committed, uint64(1+i), outcome
+	}
+	must(t, os.WriteFile(name, []byte(change(g, file, string(earlier.Results()))), 0o600))
+	file.Earlier = []string{name}
+	return file, g, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute)
+}
+
+// A row that looks the same has been paid since, by a run that saved no results.
+func TestNoRowThatTheLogHasIsWithheld(t *testing.T) {
+	for _, read := range []func(*testing.T, int) *payfile.File{table, routedPayroll} {
+		synctest.Test(t, func(t *testing.T) {
+			file, _, err := afterAnOrder(t, read, func(g *forgetful, _ *payfile.File, results string) string {
+				g.log[1] = api.Result{Status: api.Committed, Position: 7, Outcome: "posted"}
+				g.learnt = time.Now().Add(20 * time.Second)
+				return results
+			})
+			if row := file.Rows[1]; err != nil || !row.Posted() || row.Position != 7 {
+				t.Errorf("the row is %+v: %v", row, err)
+			}
+		})
+	}
+}
+
+func TestNoEditHidesThatARowWasTurnedDown(t *testing.T) {
+	for _, edit := range [][2]string{
+		{"", ""}, {",", ";"}, {"insufficient_funds,", "insufficient_funds,paid by hand,"}, {"1,posted,", "1,posted,checked,"},
+		{"\n3,1,", "\n3,1E+00,"}, {"committed,2,", "done,2,"}, {"committed,2,", "committed,2.00E+00,"},
+	} {
+		file, g, err := afterAnOrder(t, table, func(_ *forgetful, file *payfile.File, results string) string {
+			if edit[0] == "" {
+				file.Rows[1].Reference = "paid by hand"
+			} else if !strings.Contains(results, edit[0]) {
+				t.Fatalf("%q is not in\n%s", edit[0], results)
+			}
+			return strings.ReplaceAll(results, edit[0], edit[1])
+		})
+		if _, paid := g.log[1]; paid || err == nil && file.Rows[1].Status != payfile.Withheld || err != nil && len(g.log) > 0 {
+			t.Errorf("after the edit %q, the log has %v: %v", edit, g.log, err)
+		}
 	}
 }

@@ -1,0 +1,20 @@
+# 1123: `pay` withheld a row that was paid, and the cure paid it twice
+
+Date: 2027-01-10. Commit: 5151f1b8. Status: current.
+
+**Found by** a model that tested the fix of [bug 807](bug-807-restart-order-pays-a-rejected-key.md), which caused it.
+
+**How it showed.** A rejected row of a pain.001 got a new `InstrId`, and was paid by a run that died before it saved its results. The order kept that payment. The next run called the row `withheld`, and the guide's new `EndToEndId` paid it again.
+
+**Cause.** Results show only a part of a row's identifiers, so the corrected row passed for the rejected one. `pay` believed its results, and never asked the log.
+
+**Fix.** It asks the log about each row that it would withhold: with `only_logged`, or by a look-up of the key. A row that is logged gets the log's result. If the gateway cannot tell, nothing is submitted.
+So `withheld` says that the row is not paid, and a later `posted` in the results no longer has to cancel a refusal. That rule had let one file's payment hide another's rejection.
+
+**Also considered.** A digest of all identifiers in the results would tell such rows apart. It needs a tenth column, which programs that read the results may refuse, and the results of 5151f1b8 lack it.
+
+**What remains.** A later row that looks the same is withheld until it has a new `EndToEndId`, or the old results are moved. A token that may not read cannot ask about a CSV's keys.
+
+**Test.** `TestNoRowThatTheLogHasIsWithheld` failed without the fix.
+
+**Cost.** After an order, one look-up for each row of a CSV that was turned down, 64 at a time, or one request for each 1,000 rows of a pain.001.
