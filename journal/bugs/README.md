@@ -478,3 +478,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1121: a resumed audit cut the blocks behind one damaged seal](bug-1121-resumed-audit-cuts-behind-damage.md)
 - [1122: `pay` took results that it could not read for none](bug-1122-pay-ignores-edited-results.md)
 - [1123: `pay` withheld a row that was paid, and the cure paid it twice](bug-1123-pay-withholds-a-paid-row.md)
+- [1080: a payer's misdirected holds made its sound payment lapse](bug-1080-misdirected-holds-made-a-sound-one-lapse.md)
+- [1081: two renames of a directory passed for a write in place, and a new copy for a rename](bug-1081-renames-and-copies-of-a-directory-were-confused.md)
+- [1083: a caller's acceptance passed for a gateway's, and a gateway's second one did not](bug-1083-a-plain-key-passed-for-a-gateways-acceptance.md)
+- [1086: a TxId that got RJCT was paid later, if its UETR was rejected at the same time](bug-1086-a-rivals-rejection-passed-for-ones-own.md)

@@ -6,7 +6,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Cause.** `screen` passed over an open hold that it found misdirected, without knowing how that would end. Nothing brought it back.
 
-**Fix.** Such a hold is undecided until it ends. Its payer's queue waits there for up to a quarter of the time limit, by the log's clock. Then the cursor remembers its position and goes on, and gives the payment if it is accepted after all.
+**Fix.** Such a hold is undecided until it ends. Its payer's queue waits there for up to a tenth of the time limit, by the log's clock. Then the cursor remembers its position and goes on, and gives the payment if it is accepted after all.
+The payer's later holds for the same bank and account [join it](bug-1080-misdirected-holds-made-a-sound-one-lapse.md).
 The position is written as the queue of a payer that no network has, so a gateway of 5151f1b8 takes the cursor, though it forgets that hold. A 204 gives a position before any such hold.
 
 **What else was weighed.** Waiting until the hold ends keeps the order always. But a token that only reads cannot refuse, so one misdirected payment would make its payer's next ones lapse, and with `after` everyone's.
@@ -14,6 +15,6 @@ Delivering at the acceptance cannot tell whether the hold was given before, unde
 
 **What is left.** `after` has no memory. It misses a hold that is accepted more than a quarter of the time limit after it was logged, if a later message was fetched meanwhile.
 
-**Test.** `TestACursorGivesEveryPaymentThatIsMade` draws holds, pauses and acceptances from a seed. `TestAnUndecidedHoldKeepsItsPlaceForAWhile` has the order, `after`, and more holds than a cursor remembers.
+**Test.** `TestACursorGivesEveryPaymentThatIsMade` draws holds, pauses and acceptances from a seed. `TestAnUndecidedHoldKeepsItsPlaceForAWhile` has the order, `after`, and a burst.
 
-**Cost.** Messages behind a misdirected hold wait until its refusal is logged, or for up to 5 s of a limit of 20 s if the token cannot refuse. If it cannot, and over 32 such holds are open, their payer's messages wait until they end.
+**Cost.** A payer's messages behind a misdirected hold wait until its refusal is logged, or for up to 2 s of a limit of 20 s. With `after`, everyone's wait for up to 5 s.

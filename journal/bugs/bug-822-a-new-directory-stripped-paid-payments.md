@@ -6,12 +6,11 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Cause.** `misdirected` judged a payment of any age by the present directory. See also [808](bug-808-a-logged-transaction-was-judged-afresh.md).
 
-**Fix.** A hold whose acceptance has the key of a pacs.002 was judged when that was taken, and is never judged again. The JSON API refuses that key, or a token could pass a misdirected hold off as sound.
+**Fix.** A pacs.002 accepts a customer's payment under [a key that only a gateway can make](bug-1083-a-plain-key-passed-for-a-gateways-acceptance.md). Such a hold was judged then, and is never judged again.
 Any other paid payment keeps its customer while its account is declared, wherever the directory has its bank now. Deliveries, recalls and statements share this rule.
 
-**What is left.** The log does not say how a hold was judged that was accepted in JSON. It loses its customer once its account is declared neither by the directory nor by `--settlement-account`.
+**What is left.** The log does not say how a hold was judged that was accepted in JSON, or by a gateway of 5151f1b8. It loses its customer once its account is declared neither by the directory nor by `--settlement-account`.
 
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared`.
-`TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer` now logs its early acceptances through a Go client, since the JSON API refuses them. The log has the same entries.
 
-**Cost.** Only a payment that the present directory finds misdirected costs more: one search for its end. An acceptance in JSON costs one hash more.
+**Cost.** Only a payment that the present directory finds misdirected costs more: one search for its end, and up to 255 keyed hashes for each tagger. Accepting a customer's payment costs one keyed hash.

@@ -9,6 +9,8 @@ A model that checked a record of calls saw the same for the retry of a transfer 
 
 **Fix.** As in [808](bug-808-a-logged-transaction-was-judged-afresh.md): that only keeps a new transaction from being submitted. A memo in JSON now makes the deposit too. It does not wait for that, since a retry without the tagger is pending, and never paid twice.
 
+**What is left.** A deposit's key has no date, so a gateway with a horizon makes none without `--keep-undated`. Mending that needs an index that keeps those keys alone.
+
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestTheRetryOfAMemoOutlivesALostKeyAtAProcessorThatSendsNoMessage`.
 
 **Cost.** Two attests for each memo key. The authority can now confirm a guess of the memos of a processor that sends no ISO 20022, as it could for all others.

@@ -16,24 +16,29 @@ import (
 type File struct {
 	Path  string
 	mount mount // on which it was last read
-	last  os.FileInfo
 }
-
-// Last describes the file whose text Read has last returned, for os.SameFile.
-func (f *File) Last() os.FileInfo { return f.last }
 
 // Read returns the text, or none and an error.
 func (f *File) Read() (string, error) {
+	text, file, err := f.readOpen()
+	if err == nil {
+		file.Close()
+	}
+	return text, err
+}
+
+// readOpen leaves the file open, unless there is an error.
+func (f *File) readOpen() (string, *os.File, error) {
 	file, err := os.OpenFile(f.Path, os.O_RDONLY|syscall.O_NONBLOCK, 0) // or a pipe with no writer would block it for ever
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
-	defer file.Close()
 	text, err := io.ReadAll(file)
 	if err = cmp.Or(err, f.checkInPlace(file)); err != nil {
-		return "", err
+		file.Close()
+		return "", nil, err
 	}
-	return string(text), nil
+	return string(text), file, nil
 }
 
 // checkInPlace fails for a file that has been deleted or moved away outside a mount, which goes on showing it.
@@ -47,7 +52,7 @@ func (f *File) checkInPlace(file *os.File) error {
 		return fmt.Errorf("%s has been replaced outside its mount, where the gateway cannot see the new file; "+
 			"mount it again, as by restarting the container, and best mount its folder", f.Path)
 	}
-	f.mount, f.last = now, info
+	f.mount = now
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -20,17 +19,17 @@ const directoryEvery = time.Second
 
 // directory is the last sound text of Config.DirectoryFile.
 type directory struct {
-	file     mounted.File
+	file     mounted.Watched
 	routes   atomic.Pointer[messages.Routes]
 	unusable atomic.Bool
 }
 
 func openDirectory(path string) (*directory, error) {
-	d := &directory{file: mounted.File{Path: path}}
+	d := &directory{file: mounted.Watched{File: mounted.File{Path: path}}}
 	if d.routes.Store(new(messages.Routes)); path == "" {
 		return d, nil
 	}
-	text, err := d.file.Read()
+	text, err := d.file.File.Read()
 	if err == nil {
 		_, err = d.take(text, false)
 	}
@@ -69,17 +68,20 @@ func checkWhole(banks, before iso20022.Directory) error {
 
 // watchDirectory takes up changes until ctx ends. While the file is unusable, payments go by its last sound text.
 func (g *gateway) watchDirectory(ctx context.Context) {
-	d, remind, before, inPlace := g.directory, rate.Sometimes{Interval: remindEvery}, "", false
-	for tick := time.Tick(directoryEvery); d.file.Path != ""; {
+	d, remind := g.directory, rate.Sometimes{Interval: remindEvery}
+	if d.file.Path == "" {
+		return
+	}
+	defer d.file.Close()
+	before, _, _ := d.file.Read()
+	for tick := time.Tick(directoryEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		last := d.file.Last()
-		text, err := d.file.Read()
-		sameFile := os.SameFile(last, d.file.Last())
-		if inPlace = sameFile && (inPlace || text != before); text != before {
+		text, inPlace, err := d.file.Read()
+		if text != before {
 			before = text
 			continue
 		}

@@ -4,6 +4,7 @@ package gateway_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -135,8 +136,14 @@ func TestADirectoryThatIsHalfWrittenIsNotTakenUp(t *testing.T) {
 		}
 		must(t, os.WriteFile(file, []byte(shorter), 0o600))
 		routes()
-		must(t, os.Rename(fileWith(t, shorter), file))
+		for _, text := range []string{whole, shorter} { // the second may get the first file's inode
+			must(t, errors.Join(os.WriteFile(file+".new", []byte(text), 0o600), os.Rename(file+".new", file)))
+		}
 		want(t, "the banks of a file that is renamed", routes(), "[{HARBNL2A 0:90 false}]")
+		must(t, os.Rename(fileWith(t, whole), file))
+		routes()
+		must(t, errors.Join(os.Rename(file, file+".bak"), os.WriteFile(file, []byte(shorter), 0o600)))
+		want(t, "the banks, when half of a new file is there", routes(), "[{HARBNL2A 0:90 false} {QUAYIE2D 1:90 false}]")
 	})
 }
 

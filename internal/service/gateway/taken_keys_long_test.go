@@ -4,7 +4,6 @@ package gateway_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -123,21 +122,17 @@ func TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer(t *testing.T) {
 		const attempts, holds = 3, 6
 		first := read[api.Health](t, b.payer, "/v1/status").Position + 200
 		var keys []ledger.Key
-		var early []ledger.Entry // which only a gateway of 5151f1b8 takes from a caller
 		for hold := first; hold < first+2*holds; hold++ {
 			for _, kind := range []ledger.Kind{ledger.Accept, ledger.Refuse} {
 				for attempt := range uint64(attempts) {
 					if key := answerKey(kind, hold, attempt); kind == ledger.Accept && random.IntN(3) == 0 { // the very entry, but too early
-						early = append(early, ledger.Entry{Kind: kind, Key: key, Resolves: hold})
+						resolve(t, b.payee, api.Resolution{Key: key, Hold: hold, Action: "accept"})
 					} else {
 						keys = append(keys, key)
 					}
 				}
 			}
 		}
-		old := n.Client(1, client.Options{})
-		_, err := old.Commit(t.Context(), early...)
-		must(t, errors.Join(err, old.Close()))
 		takeKeys(t, random, b.payer, b.payee, keys...)
 		b.send(t, b.payer, pacs008(credit(9, tag("UETR", uuid.NewString()), "1", "<SplmtryData/>"))) // it makes the deposit
 		for filler := uint64(1000); pay(t, b.payer, transfer(filler, "0:400", "0:401", 1))[0].Position < first-1; {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -87,6 +86,7 @@ func TestACursorGivesEveryPaymentThatIsMade(t *testing.T) {
 						}
 						open = slices.Delete(open, i, i+1)
 					}
+					followers[1].Caller = []*api.Caller{reader, reader, b.payee}[random.IntN(3)]
 					for _, f := range followers {
 						began := time.Now()
 						f.drain(t, "100ms")
@@ -101,7 +101,11 @@ func TestACursorGivesEveryPaymentThatIsMade(t *testing.T) {
 				slices.Sort(paid)
 				for _, f := range followers {
 					f.drain(t, "1s")
-					want(t, "what "+f.query+" has given", fmt.Sprint(slices.Sorted(slices.Values(f.given))), fmt.Sprint(paid))
+					given := slices.Sorted(slices.Values(f.given))
+					if f == followers[1] { // the main gateway also gives holds that lapse
+						given = slices.DeleteFunc(given, func(position uint64) bool { return !slices.Contains(paid, position) })
+					}
+					want(t, "what "+f.query+" has given", fmt.Sprint(given), fmt.Sprint(paid))
 					want(t, "whether "+f.from+" is a position again", strings.Contains(f.from, "-"), false)
 				}
 			})
@@ -130,15 +134,18 @@ func TestAnUndecidedHoldKeepsItsPlaceForAWhile(t *testing.T) {
 		resolve(t, b.payee, answerTo(2, late, api.Accept))
 		drain("1s", first, behind, late)
 
-		burst := make([]string, 90) // more than a cursor remembers
+		burst := make([]string, 900)
 		for i := range burst {
-			burst[i] = routedCredit(tag("UETR", uuid.NewString()))
+			burst[i] = strings.Replace(routedCredit(tag("UETR", uuid.NewString())), ">1<", ">0.01<", 1)
 		}
 		b.exchange(t, b.payer, messages+"?wait=1s", []byte(pacs008(burst...)))
 		began, sound := time.Now(), pay(t, b.payer, transfer(2, "0:1", "1:1", 1))[0].Position
-		d, err := stale.ReceiveInTurn(t.Context(), followers[0].from, time.Minute)
-		must(t, err)
-		want(t, "the message behind many that are refused", fmt.Sprint(d.Position, time.Since(began) < 7*time.Second), fmt.Sprint(sound, true))
+		for _, c := range []*api.Caller{reader, stale} {
+			d, err := c.ReceiveInTurn(t.Context(), followers[0].from, time.Minute)
+			must(t, err)
+			want(t, "the message behind many that are misdirected", fmt.Sprint(d.Position, time.Since(began) < 3*time.Second), fmt.Sprint(sound, true))
+		}
+		want(t, "those that are refused", strings.Count(b.send(t, b.payer, pacs008(burst...)).statuses(), "RJCT AC01"), len(burst))
 	})
 }
 
@@ -147,16 +154,20 @@ func TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t 
 	b := startBanks(t, "--accounts=400", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n"))
 	uetr := uuid.NewString()
 	position := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uetr))))
-	sum := canon.Sum("answer", (&ledger.Entry{Kind: ledger.Accept, Resolves: position}).Append(nil), make([]byte, 8))
-	sum[6] &= 0x0f
-	posing := fmt.Sprintf(`{"resolutions": [{"key": "%v", "hold": %d, "action": "accept"}]}`, ledger.Key(sum[:]), position)
-	refused(t, b.payee, "POST", "/v1/resolutions", strings.NewReader(posing), api.InvalidKey, "resolutions[0].key")
+	posed := b.begin(t, b.payer, pacs008(routedCredit(tag("TxId", "posed"))))
+	resolve(t, b.payee, api.Resolution{Key: answerKey(ledger.Accept, posed, 0), Hold: posed, Action: api.Accept})
+	b.enact(t, 0, "--suspend=1")
+	want(t, "an acceptance that fails", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "PDNG")
+	b.enact(t, 0, "--reinstate=1")
+	logEnd(t, b.payee)
 	want(t, "the acceptance", b.send(t, b.payee, pacs002(uetr, "ACSP", "")).statuses(), "ACSC")
 	recalled := b.send(t, b.payer, sample(t, "camt.056", routedUETR, uetr, "</TxInf>", tag("OrgnlTxRef", ibanIn("CdtrAcct", payeesIBAN))+"</TxInf>")).position()
+	b.Run("rotate-key", "--wait=2m", "--processor=1").Must(t)
 	g := b.Gateways[1]
 	g.Command = slices.DeleteFunc(slices.Clone(g.Command), func(word string) bool { return strings.HasPrefix(word, "--settlement-account") })
 	moved := callerOf(b.another(t, &g, "--standby", "--directory", fileWith(t, "bic,account\nQUAYIE2D,1:91\n")))
 	awaitPath(t, moved, "/readyz")
+	want(t, "one that a caller has accepted under a gateway's plain key", b.receive(t, moved, posed-1, "posed").all("IBAN"), payersIBAN)
 	statement, _ := b.exchange(t, moved, fmt.Sprint("/v1/iso20022/statements/1:90?min_position=", recalled), nil)
 	for _, told := range []document{b.receive(t, moved, position-1, uetr), b.receive(t, moved, recalled-1, "CXL-1"), statement} {
 		want(t, string(told), strings.Contains(told.all("IBAN"), payeesIBAN), true)

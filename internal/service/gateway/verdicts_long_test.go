@@ -212,6 +212,16 @@ func TestARejectionHoldsForEachOfItsIdentifiers(t *testing.T) {
 		want(t, "a payment without cover", status(pacs008(credit(70, ids, "500", ""))), "RJCT AM04")
 		report := b.send(t, b.payer, pacs008(credit(70, ids, "5", "")))
 		want(t, "its correction", fmt.Sprint(report.statuses(), " ", report.advises("UETR and TxId")), "RJCT AM04 true")
+		want(t, "an inquiry about that", status(pacs028(t, tag("OrgnlTxId", "U")+`<OrgnlTxRef><IntrBkSttlmAmt Ccy="TND">5</IntrBkSttlmAmt></OrgnlTxRef>`)), "RJCT AM04")
+
+		shared, rivals := tag("UETR", uuid.NewString()), []string{"V", "W", "X"}
+		for i, id := range rivals {
+			rivals[i] = credit(71, tag("TxId", id)+shared, "1.0001", "")
+		}
+		want(t, "rivals in one message", status(pacs008(rivals...)), "RJCT AM12 RJCT AM12 RJCT AM12")
+		for _, id := range []string{"V", "W", "X"} {
+			want(t, "a payment under a rival's TxId", status(pacs008(credit(71, tag("TxId", id), "1", ""))), "RJCT AM12")
+		}
 	})
 }
 
@@ -291,7 +301,7 @@ func TestAPaymentThatIsPassedOnIsNotTakenForTheOneThatCame(t *testing.T) {
 		} {
 			for _, byMsgID := range []bool{false, true} {
 				uetr, came := b.settle(t, i, "1")
-				ids, id, position := tag("UETR", uetr)+tag("ClrSysRef", came), "M-2", tag("ClrSysRef", came)
+				ids, id, position := tag("UETR", uetr)+tag("ClrSysRef", fmt.Sprintf("%012d", came)), "M-2", tag("ClrSysRef", came)
 				if byMsgID {
 					ids, id, position = tag("UETR", uetr), fmt.Sprint("TIDEWATER-", came), ""
 				}

@@ -74,10 +74,16 @@ func (d Directory) route(transaction node, party string) ledger.Account {
 	return account
 }
 
+// Bank returns all that Judge reads of a payment's details.
+func (d *Details) Bank() (bic string, routed bool) {
+	n := node{element: d.root}.quiet()
+	return bicOf(n, "Cdtr").optional(), isRouted(n, "Cdtr")
+}
+
 // Judge says whether a payment to a customer has gone to the account that is listed for its bank. It does not decide on a bank that
 // is not listed, nor against an account that the payment names itself.
 func (d Directory) Judge(p *Payment) (right, decided bool) {
-	n := node{element: p.Details.root}.quiet()
-	account, listed := d.accountOf(bicOf(n, "Cdtr").optional())
-	return account == p.To, listed && (account == p.To || isRouted(n, "Cdtr"))
+	bic, routed := p.Details.Bank()
+	account, listed := d.accountOf(bic)
+	return account == p.To, listed && (account == p.To || routed)
 }

@@ -1,7 +1,6 @@
 package iso20022
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -43,12 +42,16 @@ func (p *Payment) MayPassOn(position uint64) bool {
 	if p.Unread || p.Deadline == Void && p.Memo == "" { // a rejection keeps nothing of what was sent
 		return true
 	}
-	quoted := Bare(p.Details.text("MsgId")) == fmt.Sprint(deliveryPrefix, position)
+	var quoted Original
+	quoted.notePosition(p.Details.at("MsgId"), deliveryPrefix)
 	for _, note := range p.Details.root.named("InstrForNxtAgt") {
-		quoted = quoted || node{element: note}.quiet().at("InstrInf").optional() == fmt.Sprint("ClrSysRef: ", position)
+		quoted.notePosition(node{element: note}.quiet().at("InstrInf"), "ClrSysRef: ")
 	}
-	return quoted
+	return slices.Contains(quoted.Positions, position)
 }
+
+// IsOfReturn reports whether an inquiry says that it is about a return.
+func (o *Original) IsOfReturn() bool { return o.isReturn }
 
 // requireName is for a payer, whose gateway finds a payment by its keys or its position.
 func (o *Original) requireName(n node) {

@@ -24,13 +24,14 @@ const (
 // turnClock times the turns of one call.
 type turnClock struct {
 	// prepare is client.Client.PrepareReturn.
-	prepare func(context.Context, *ledger.Logged, time.Duration) bool
-	inOrder bool                                 // the call has no cursor, so there are no turns
-	used    map[ledger.ProcessorID]time.Duration // in this page
-	first   *ledger.ProcessorID                  // in line, as this page began
-	ended   int                                  // turns, in all pages of the call
-	idle    bool                                 // every payer has had a turn in vain, so waiting for one delays no other
-	stopped map[ledger.ProcessorID]bool          // at an undecided hold, until the log moves
+	prepare     func(context.Context, *ledger.Logged, time.Duration) bool
+	inOrder     bool                                 // the call has no cursor, so there are no turns
+	used        map[ledger.ProcessorID]time.Duration // in this page
+	first       *ledger.ProcessorID                  // in line, as this page began
+	ended       int                                  // turns, in all pages of the call
+	idle        bool                                 // every payer has had a turn in vain, so waiting for one delays no other
+	stopped     map[ledger.ProcessorID]bool          // at an undecided hold, until the log moves
+	firstPassed uint64                               // the position of the first such hold that a call without a cursor has gone past
 }
 
 // hasWork reports whether a cursor has a queue that can go on without news from the log.
@@ -90,9 +91,6 @@ func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, m
 		case err == nil:
 			t.used[e.Processor] += time.Since(began) - eachMessage
 			rest, empty = rest[1:], empty && !given
-		case errors.Is(err, errLongUndecided) && (c.pass(e.Position) || t.inOrder):
-			t.used[e.Processor] += time.Since(began) - eachMessage
-			rest = rest[1:]
 		case errors.Is(err, errUndecided):
 			rest = t.stop(c, rest)
 		case !empty:

@@ -17,7 +17,11 @@ func (x *exchange) inquire(ctx context.Context) error {
 	look := func(i int) {
 		o := &x.transactions[i].Original
 		payment, err := x.findEither(overtime, o)
-		fits := payment != nil && (isRejected(o, payment) || o.FitsDetails(payment)) && o.Agrees(payment)
+		fits := payment != nil && (isRejected(o, payment) || o.FitsLog(payment) && o.FitsDetails(payment)) && o.Agrees(payment)
+		if err == nil && !fits && hasFailed(o, payment) && !o.IsOfReturn() {
+			x.statuses[i] = iso20022.Rejection(rejectionOrFailure(&payment.Logged))
+			return
+		}
 		if err == nil && !fits && !x.hasLostDetails(payment) {
 			if x.statuses[i], err = x.rejectionOfTxID(overtime, o); x.statuses[i].Final() {
 				return
@@ -56,10 +60,10 @@ func (s *Service) rejectionOfTxID(ctx context.Context, o *iso20022.Original) (no
 	byTxID := *o
 	byTxID.Key = ledger.Key{}
 	named, _ := s.sentUnder(ctx, &byTxID) // or it stays pending
-	if named == nil || !isRejected(o, named) {
+	if !hasFailed(o, named) || o.IsOfReturn() {
 		return none, nil
 	}
-	fault := rejectionIn(&named.Entry)
+	fault := rejectionOrFailure(&named.Logged)
 	if other, err := s.sentUnder(ctx, o); err != nil {
 		return none, err
 	} else if other != nil && other.Outcome.Succeeded() {
@@ -73,6 +77,11 @@ func isRejected(o *iso20022.Original, p *iso20022.Payment) bool {
 	return len(o.Positions) == 0 && isRejection(p)
 }
 
+// hasFailed is isRejected for an identifier that the gateway or the ledger has rejected.
+func hasFailed(o *iso20022.Original, p *iso20022.Payment) bool {
+	return p != nil && len(o.Positions) == 0 && p.Kind == ledger.Transfer && !p.Outcome.Succeeded()
+}
+
 func isRejection(p *iso20022.Payment) bool {
 	return p.Deadline == iso20022.Void && p.Amount == 0 && p.Memo == ""
 }
@@ -81,7 +90,7 @@ func isRejection(p *iso20022.Payment) bool {
 // position: a bank that passes a payment on keeps its UETR, and must not take the status of the first for that of the second.
 func (s *Service) findEither(ctx context.Context, o *iso20022.Original) (payment *iso20022.Payment, err error) {
 	own, err := s.sentUnder(ctx, o)
-	if err != nil || own != nil && isRejected(o, own) {
+	if err != nil || hasFailed(o, own) {
 		return own, err
 	}
 	positions, standIn := o.Positions, o.Key != o.UETR

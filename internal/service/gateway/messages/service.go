@@ -35,7 +35,6 @@ type Service struct {
 func New(v *view.View, p *payments.Service, taggers *escrow.Service, settlement []api.AccountRange, routes func() *Routes, dataDir string) *Service {
 	s := &Service{View: v, payments: p, memos: taggers.Memos, escrow: taggers, scheme: iso20022.SchemeOf(v.Genesis), routes: routes, settlement: settlement}
 	s.old.turn, s.old.file = make(chan struct{}, 1), filepath.Join(dataDir, "old-payments")
-	p.IsReserved = s.isFirstAnswer
 	return s
 }
 

@@ -3,7 +3,6 @@ package messages
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -65,13 +65,24 @@ func (s *Service) declares(a ledger.Account) bool {
 // A gateway judged it before it took a pacs.002, and that stands. Nothing in the log says how any other was judged, so it counts if its
 // account is declared, wherever the directory has moved its bank since.
 func (s *Service) paysCustomer(p *iso20022.Payment, paid *history.Event) bool {
-	return s.declares(p.To) || s.isFirstAnswer(&paid.Entry)
+	return s.declares(p.To) || s.wasAnswered(paid)
 }
 
-// isFirstAnswer reports whether an entry has the key with which a pacs.002 first tries to accept its hold. No caller may give that,
-// or it could pass a misdirected hold off as sound.
-func (s *Service) isFirstAnswer(e *ledger.Entry) bool {
-	return e.Kind == ledger.Accept && e.Key == s.answerEntry(ledger.Accept, e.Resolves, 0, new(iso20022.Details), 0).Key
+// wasAnswered reports whether a hold was accepted under a key that only a gateway can make. A plain one proves nothing, since a
+// caller can give it too, and would pass a misdirected hold off as sound.
+func (s *Service) wasAnswered(end *history.Event) bool {
+	if end.Kind != ledger.Accept {
+		return false
+	}
+	const mostAttempts = 256
+	taggers, _, _ := s.escrow.Taggers()
+	for attempt := uint64(1); attempt < mostAttempts; attempt++ {
+		plain := s.plainAnswerKey(ledger.Accept, end.Resolves, attempt)
+		if slices.ContainsFunc(taggers, func(t keys.Tagger) bool { return undated(t.Tag(plain[:])) == end.Key }) {
+			return true
+		}
+	}
+	return false
 }
 
 // hideUnpaidCustomer shows a payment as one to the account that got the money, unless it is or was sound. It returns the event that
@@ -89,11 +100,8 @@ func (s *Service) hideUnpaidCustomer(ctx context.Context, p *iso20022.Payment) (
 	return hidden, end, err
 }
 
-// Nobody knows yet whether a misdirected hold will be delivered: another gateway may find it sound, or it may be accepted in JSON.
-var (
-	errUndecided     = errors.New("a misdirected hold is still open")
-	errLongUndecided = fmt.Errorf("%w, and what is behind it should wait no longer", errUndecided)
-)
+// errUndecided says that nobody knows yet whether a hold will be delivered: another gateway may find it sound, or it may be accepted in JSON.
+var errUndecided = errors.New("a misdirected hold is still open")
 
 // screen reports whether a payment is delivered. A misdirected one is only once it is paid. While it is open, it is refused if the caller may pay.
 func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bool, err error) {
@@ -103,9 +111,6 @@ func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bo
 		return err == nil && (!hidden || end.Outcome == ledger.Posted), err
 	}
 	s.refuse(ctx, p, seen)
-	if time.Duration(s.History.Cursor().Time-p.Time) > s.scheme.TimeLimit/4 { // later payments still have time to be answered
-		return false, errLongUndecided
-	}
 	return false, errUndecided
 }
 

@@ -106,6 +106,17 @@ func (m *names) appendChain(entries []ledger.Entry, p ledger.ProcessorID, t *iso
 	return append(entries, last)
 }
 
+// isWhole reports whether the chain that ends with an entry is logged as it was submitted. All rejections with one key and one code
+// are the same entry, so the last alone may be that of a rival with other claims.
+func isWhole(entries []ledger.Entry, results []client.Result, last int) bool {
+	for i := last - 1; i >= 0 && entries[i].Linked && entries[i].Key != entries[last].Condition.Shared; i-- {
+		if results[i].Status != client.Committed || results[i].Position+1 != results[i+1].Position {
+			return false
+		}
+	}
+	return results[last].Status == client.Committed
+}
+
 // renameAfter lets the client tell of an era that has just begun.
 const renameAfter = 20 * time.Millisecond
 
@@ -153,7 +164,7 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 	stopped := map[int]action{} // those that no logged key may explain
 	for k, i := range indexes {
 		switch r, f := results[ends[k]], &x.facts[i]; {
-		case r.Status == client.Committed && (verdicts[k].action == submitItself || verdicts[k].action == submitRejection):
+		case isWhole(entries, results, ends[k]) && (verdicts[k].action == submitItself || verdicts[k].action == submitRejection):
 			f.taken, f.holder = r, &holder{likeness: same, Logged: ledger.Logged{Entry: entries[ends[k]], Position: r.Position, Outcome: r.Outcome, Time: r.Time}}
 		case r.Status == client.Conflict && r.Position == 0:
 			barred, stopped[i] = append(barred, i), verdicts[k].action

@@ -18,8 +18,8 @@ import (
 const (
 	// maxQueues keeps a cursor within the headers that a stock proxy passes on. Further payers wait for a place.
 	maxQueues = 128
-	// maxPassed bounds the undecided holds that a cursor remembers. A payer waits at any further one.
-	maxPassed = 32
+	// maxSidings bounds those of a cursor, and one payer may have half. It waits at any hold that needs a further one.
+	maxSidings = 32
 	// Each of those is written as the queue of a payer from firstNobody on, which no network has. So a gateway of 5151f1b8 takes the cursor too.
 	firstNobody = 9000
 	// searchBudget is about how many events one search reads before others get their turn.
@@ -30,21 +30,12 @@ const (
 	stripe = 256
 )
 
-// cursor says what has been delivered: every message up to through, but for those that its queues still have, and those it has passed.
+// cursor says what has been delivered: every message up to through, but for those that its queues and sidings still have.
 type cursor struct {
 	through uint64
-	queues  []queue  // in the order of their turns
-	passed  []uint64 // the positions of holds that were undecided: see errUndecided
+	queues  []queue // in the order of their turns
+	sidings []siding
 	share   share
-}
-
-// pass reports whether the cursor has room to remember an undecided hold.
-func (c *cursor) pass(position uint64) bool {
-	if len(c.passed) >= maxPassed {
-		return false
-	}
-	c.passed = append(c.passed, position)
-	return true
 }
 
 // lowest returns a position up to which the cursor has nothing more to give.
@@ -53,8 +44,8 @@ func (c *cursor) lowest() uint64 {
 	for _, q := range c.queues {
 		lowest = min(lowest, q.after)
 	}
-	for _, position := range c.passed {
-		lowest = min(lowest, position-1)
+	for _, s := range c.sidings {
+		lowest = min(lowest, s.first-1)
 	}
 	return lowest
 }
@@ -88,8 +79,8 @@ func (c *cursor) String() string {
 	for _, q := range c.queues {
 		text = fmt.Appendf(text, "-%d.%d", q.payer, q.after)
 	}
-	for i, position := range c.passed {
-		text = fmt.Appendf(text, "-%d.%d", firstNobody+i, position-1)
+	for i, s := range c.sidings {
+		text = fmt.Appendf(text, "-%d.%d", firstNobody+i, s.first-1)
 	}
 	if c.share.of != 0 {
 		text = fmt.Appendf(text, "_%dof%d", c.share.index+1, c.share.of)
@@ -108,7 +99,7 @@ func parseCursor(text string) (c cursor, valid bool) {
 	}
 	parts := strings.Split(place, "-")
 	through, err := strconv.ParseUint(parts[0], 10, 63)
-	if c.through = through; err != nil || len(parts) > 1+maxQueues+maxPassed {
+	if c.through = through; err != nil || len(parts) > 1+maxQueues+maxSidings {
 		return c, false
 	}
 	for _, part := range parts[1:] {
@@ -120,9 +111,21 @@ func parseCursor(text string) (c cursor, valid bool) {
 	}
 	valid = c.String() == text
 	c.queues = slices.DeleteFunc(c.queues, func(q queue) bool {
-		return q.payer >= firstNobody && q.payer < firstNobody+maxPassed && c.pass(q.after+1)
+		isSiding := q.payer >= firstNobody && q.payer < firstNobody+maxSidings
+		if isSiding {
+			c.sidings = append(c.sidings, siding{first: q.after + 1})
+		}
+		return isSiding
 	})
 	return c, valid && len(c.queues) <= maxQueues
+}
+
+// reached returns the position up to which a payer's messages have been delivered, or put on a siding.
+func (c *cursor) reached(payer ledger.ProcessorID) uint64 {
+	if i := slices.IndexFunc(c.queues, func(q queue) bool { return q.payer == payer }); i >= 0 {
+		return c.queues[i].after
+	}
+	return c.through
 }
 
 func (c *cursor) has(payer ledger.ProcessorID) bool {

@@ -125,7 +125,7 @@ func decideTaken(t *iso20022.Transaction, f *facts) verdict {
 	rejection := rejectionIn(&h.Entry)
 	isAnother := h.likeness == another || h.likeness == unreadable && h.byClaim // a copy's memo would have had a tag
 	if rejection == nil && isAnother && h.Position != 0 && !h.Outcome.Succeeded() {
-		rejection = &iso20022.Fault{Code: iso20022.CodeOf(h.Outcome), Reason: rejectedForGood}
+		rejection = rejectionOrFailure(&h.Logged)
 	}
 	switch {
 	case rejection != nil && rejection.Code != iso20022.Duplicate && !f.tookEffect:

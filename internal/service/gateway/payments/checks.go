@@ -43,8 +43,6 @@ func (s *Service) checkEntry(e *ledger.Entry) *api.Problem {
 		return s.Foreign(e.From).At("account")
 	case e.Kind == ledger.Refuse && e.Amount != 0:
 		return api.Problemf(api.InvalidAmount, "a refusal releases the whole hold; to release part, accept the rest").At("amount")
-	case s.IsReserved != nil && s.IsReserved(e):
-		return api.Problemf(api.InvalidKey, "this key is kept for the acceptance of that hold by a pacs.002; use another").At("key")
 	case !e.Kind.Moves() && e.Kind != ledger.Permit:
 		return nil
 	case e.From.Processor != s.Processor && (e.Kind != ledger.Permit || s.Processor != ledger.Authority):

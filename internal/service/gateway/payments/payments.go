@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
-	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // Service is safe for concurrent use.
@@ -15,9 +14,7 @@ type Service struct {
 	*view.View
 	maxPending int
 	metrics    *metrics
-	// IsReserved, if it is set before the first call, reports whether only the gateway itself may give an entry its key.
-	IsReserved func(*ledger.Entry) bool
-	// Deposit, likewise, is escrow.Service.Deposit. Once a key is lost, only its tagger can recognise the retry of an entry with a memo.
+	// Deposit, if it is set before the first call, is escrow.Service.Deposit. Once a key is lost, only its tagger can recognise the retry of an entry with a memo.
 	Deposit func(context.Context) (allLogged bool, _ error)
 }
 
