@@ -21,4 +21,4 @@ It is one case of a kind: the gateway judged a logged transaction afresh, by tod
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery` draws payments, files, answers, returns and recalls from a seed. It sends each again with other white space, at another gateway, under another directory,
 after a rotation, and after both keys are replaced, with and without the former ones.
 
-**Cost.** A new payment takes no further step. A copy costs one more keyed hash.
+**Cost.** A copy costs one more keyed hash. On a busy machine, `BenchmarkPayer` took 5.1 to 5.5 ms, and 5.0 to 6.5 ms before.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
@@ -91,5 +92,19 @@ func TestNothingThatATaggerNamesIsLoggedBeforeItsDeposit(t *testing.T) {
 		}
 		want(t, "the rotations", count["rotate"], memoKeys-1)
 		want(t, "whether every message has taken a key", count["claim"] >= memoKeys*messagesEach, true)
+	})
+}
+
+func TestAGatewayWithAHorizonDepositsTheTaggerOfItsMemos(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		c, memo := n.ready(t, 0, gateway.Config{Horizon: time.Hour}).Caller, withMemo(transfer(0, "0:3", "1:3", 1), "March")
+		var last api.Result
+		for range 2 {
+			memo.Key = client.NewKey()
+			last = pay(t, c, memo)[0]
+		}
+		want(t, "the transfer", last.Posted(), true)
+		kinds := n.kindsLogged(t, last.Position)
+		expected.Require(t, slices.Contains(kinds, "attest"), "the log has only %v", kinds)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -172,4 +173,18 @@ func TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t 
 	for _, told := range []document{b.receive(t, moved, position-1, uetr), b.receive(t, moved, recalled-1, "CXL-1"), statement} {
 		want(t, string(told), strings.Contains(told.all("IBAN"), payeesIBAN), true)
 	}
+}
+
+func TestAFetchByPositionGivesAHoldThatIsAcceptedLate(t *testing.T) {
+	simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+		b, _, reader := twoDirectories(t, n)
+		f := &follower{Caller: reader, query: "after", from: "0"}
+		hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString()))))
+		behind := pay(t, b.payer, transfer(1, "0:1", "1:1", 1))[0].Position
+		f.drain(t, "7s")
+		want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
+		f.drain(t, "1s")
+		want(t, "whether the later payment is given", slices.Contains(f.given, behind), true)
+		expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
+	})
 }
