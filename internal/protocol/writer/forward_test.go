@@ -113,6 +113,29 @@ func TestAHolderIsKeptWhileOnlyTheFleetIsSlow(t *testing.T) {
 	}
 }
 
+func TestAForwarderOnALongLinkComesToSendABurstOnceAndInOneTrip(t *testing.T) {
+	for _, delay := range []time.Duration{0, 150 * time.Millisecond, 300 * time.Millisecond} { // a trip has it twice
+		w, _, other := startPair(t, ledger.LatestProtocol)
+		for id := range ledger.ValidatorID(len(w.State.Roster().Validators)) {
+			w.delay[id] = delay
+		}
+		var took time.Duration
+		for burst := range uint64(5) {
+			other.sent = nil
+			took = w.await(other.submit(payments(1+burst*4000, 4000)...))
+		}
+		bytes := 0
+		for _, e := range other.sent {
+			if m, ok := e.Message.(*wire.Forward); ok {
+				bytes += len(m.Text)
+			}
+		}
+		if once := 4000 * len(new(pay(1, 1)).Append(nil)); took > 2*delay+2*round || bytes > once*3/2 || w.generation() != 1 {
+			t.Errorf("with a delay of %v, a burst of %d bytes took %v and %d bytes, in generation %d", delay, once, took, bytes, w.generation())
+		}
+	}
+}
+
 func TestOneLostForwardDeposesNobody(t *testing.T) {
 	w, _, other := startPair(t, ledger.LatestProtocol)
 	lost := false
