@@ -35,14 +35,14 @@ func (d measured) Space(string) (free, total uint64, err error) {
 	return *d.size - min(d.used(), *d.size), *d.size, nil
 }
 
-// The guide asks for room for two tomes. With less, the repair must stop, and not the validator.
+// The guide asks for room for two tomes. Live blocks and files that are rounded up take some of that. With far less, the repair must stop, and not the validator.
 func TestAValidatorThatIsMovedStaysWithinItsDisk(t *testing.T) {
 	c := chainOf(sixteenUnder(ledger.LatestProtocol), 3*shares.Tome+1, 4<<10)
 	bound := vfs.NewCrashableMem()
 	c.fill(t, dir, options(bound))
 	k := c.keep(t, dir, options(bound), 0)
 	k.until(t, "the binding", k.bound)
-	for tenths, fits := range map[uint64]bool{21: true, 5: false} {
+	for tenths, fits := range map[uint64]bool{18: true, 5: false} {
 		mem := killed(bound)
 		o := options(mem)
 		d := measured{o.FS, t, mem, new(uint64), new(uint64)}

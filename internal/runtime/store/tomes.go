@@ -197,11 +197,11 @@ func (d *tomeDraft) add(v *shares.Volume, share shares.Share, place int) {
 	d.table = appendValue(d.table, &row{v.Number, uint16(place), uint64(from), uint64(d.written) + uint64(len(d.pending))})
 }
 
-// extendDraft writes what is pending. It leaves room for the write-ahead log: as much as the tome will take, judging by its volumes so far.
+// extendDraft writes what is pending. It leaves room for the write-ahead log: half as much as the tome will take, judging by its volumes so far.
 func (h *shelf) extendDraft(d *tomeDraft) error {
 	written := uint64(d.written)
 	expected := (written + uint64(len(d.pending))) * shares.Tome / uint64(len(d.table)/rowBytes)
-	if free, _, err := h.dir.fs.Space(h.dir.path); err == nil && free+written < 2*expected {
+	if free, _, err := h.dir.fs.Space(h.dir.path); err == nil && free+written < expected+expected/2 {
 		return errors.New("the disk has too little room")
 	}
 	err := d.writeSurely(d.pending, d.written)

@@ -86,7 +86,7 @@ func (d tight) Space(string) (free, total uint64, err error) {
 }
 
 // A full disk would stop the validator. A tome's first volume, of a quiet hour, says nothing about the others.
-func TestABindingLeavesHalfOfTheRoom(t *testing.T) {
+func TestABindingLeavesRoomForTheWriteAheadLog(t *testing.T) {
 	t.Parallel()
 	const shareBytes = 8 << 10
 	for room, fits := range map[int64]bool{shares.Tome * shareBytes * 3 / 2: false, shares.Tome * shareBytes * 5 / 2: true} {
