@@ -12,5 +12,6 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 From protocol 4 on, a block's votes are taken from the block after it, so damage to the file of seals costs at most the last block.
 
 **Tests.** `TestEveryWholeBlockOfADamagedExportCanBeRead` draws zeroed and garbled sectors and flipped bits in both files, under each protocol. It failed without the fix, and passed for 2,000 seeds with it. `TestASectorThatCannotBeReadHidesOnlyItsOwnBlocks` has the error of reading.
+`TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour` required that a block without its seal is refused by name. It still does, but its export now ends with that block, since the next would give the seal.
 
 **Cost.** The index takes 24 bytes for each record, where it took 8.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -48,7 +49,7 @@ func (x *Indexed) Block(height uint64) (*proof.Block, error) {
 	}
 	seal, err := x.seals.read(height, nil)
 	if err != nil {
-		return nil, fmt.Errorf("its seal: %w", err)
+		return nil, fmt.Errorf("%w: its seal is missing or damaged", canon.ErrMalformed)
 	}
 	b.Seal, b.Endorsement = seal.Seal, seal.Endorsement
 	return &b, nil

@@ -72,9 +72,14 @@ func TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour(t *testing.T) {
 		t.Errorf("an empty validator and a pruned folder give %+v", empty)
 	}
 	seals, err := os.ReadFile(c.path("log.raw.seals"))
-	check(t, cmp.Or(err, os.Link(c.path("log.raw"), c.path("cut.raw")), os.WriteFile(c.path("cut.raw.seals"), seals[:4+binary.BigEndian.Uint32(seals)+9], 0o600)))
+	check(t, err)
+	raw, err := os.ReadFile(c.path("log.raw"))
+	check(t, err)
+	second := 4 + binary.BigEndian.Uint32(raw)
+	raw = raw[:second+4+binary.BigEndian.Uint32(raw[second:])] // a third block would have the second's votes
+	check(t, cmp.Or(os.WriteFile(c.path("cut.raw"), raw, 0o600), os.WriteFile(c.path("cut.raw.seals"), seals[:4+binary.BigEndian.Uint32(seals)+9], 0o600)))
 	if cut := c.importing(0, "--first", "2", c.path("cut.raw")); cut.Code == 0 || !strings.Contains(cut.Stderr, "its seal is missing") {
-		t.Errorf("an export with only its first seal gives %+v", cut)
+		t.Errorf("an export of two blocks with only its first seal gives %+v", cut)
 	}
 	if done := c.imports(0, "--first", "2", "--last", "3", c.path("log.raw")); done != (imported{Imported: 2}) {
 		t.Errorf("two blocks of the export give %+v", done)
