@@ -23,7 +23,7 @@ type message struct {
 	Text   string `json:"text,omitempty"`   // the payer's name, or the reason of a refusal
 	Says   string `json:"says,omitempty"`   // an answer's status
 	Latest int64  `json:"latest,omitempty"` // when the payment's time is up
-	Rival  bool   `json:"rival,omitempty"`  // its TxId is that of a payment that is logged
+	Rival  string `json:"rival,omitempty"`  // the UETR of a logged payment whose TxId it has
 
 	Got reply `json:"got"`
 }
@@ -133,7 +133,7 @@ func (c *client) payInstantly(ctx context.Context) func() {
 		ID: fmt.Sprint("T", c.counter.Add(1)), Text: fmt.Sprint("Payer ", c.rng.Uint32()), Latest: time.Now().Add(left).UnixNano(),
 	}
 	rival, fetch, answer, back := payment, payment, payment, payment
-	rival.UETR, rival.Rival, fetch.Family = newUETR(), true, ""
+	rival.UETR, rival.Rival, fetch.Family = newUETR(), payment.UETR, ""
 	answer.Family, answer.Says, answer.Text = "pacs.002", []string{"ACSP", "ACSP", "ACSP", "RJCT"}[c.rng.IntN(4)], "Not "+payment.ID
 	back.Family, back.Amount = "pacs.004", payment.Amount*2/3+1 // so only one of two fits
 	return func() {
@@ -157,6 +157,12 @@ func (c *client) payInstantly(ctx context.Context) func() {
 	}
 }
 
+// rivalsCodes has the code of a payment whose TxId is used, by the outcome of the one that used it.
+var rivalsCodes = map[string]string{
+	"held": "AM05", "expired": "TM01", "unknown_account": "AC01", "account_closed": "AC04", "account_frozen": "AC06", "suspended": "AG01",
+	"over_payment_limit": "AM02", "insufficient_funds": "AM04", "over_quota": "AM13", "over_daily_limit": "AM14",
+}
+
 // judgeMessage holds what a gateway said in ISO 20022 against the log.
 func (j *judge) judgeMessage(o *op) {
 	m, got := o.Message, o.Message.Got
@@ -171,11 +177,13 @@ func (j *judge) judgeMessage(o *op) {
 		right := o.Position == hold.Position && got == reply{Text: m.Text, UETR: m.UETR}
 		j.check(ruleInstant, o, right, "it delivered %+v at %d, for %+v and %v", got, o.Position, *m, hold)
 	case got.undecided():
-		right := m.Family != "pacs.002" && !m.Rival && logged && hold.Position <= j.keyReplacedAt(o)
+		right := m.Family != "pacs.002" && m.Rival == "" && logged && hold.Position <= j.keyReplacedAt(o)
 		j.check(ruleInstant, o, right, "it cannot read its own memo, though its key has not been replaced since %v", hold)
 	case got.Status == "PDNG":
-	case m.Rival:
-		j.check(ruleInstant, o, got.Status == "RJCT" && got.Reason == "AM05" && !logged, "a used TxId got %+v, and the log has %v", got, hold)
+	case m.Rival != "":
+		first := j.log.byName[name{processorOf(m.From), m.Rival}]
+		right := got.Status == "RJCT" && got.Reason == rivalsCodes[first.Outcome] && hold.rejection() == got.Reason
+		j.check(ruleInstant, o, right, "the TxId of %v got %+v, and the log has %v", first, got, hold)
 	case m.Family == "pacs.004":
 		j.judgeReturnMessage(o, end)
 	default:
@@ -237,7 +245,7 @@ func (j *judge) sentAsMessage(e entry, messages map[string][]*message) bool {
 func (j *judge) messagesByPayment() map[string][]*message {
 	ids, messages := map[string]string{}, map[string][]*message{}
 	for _, o := range j.ops {
-		if m := o.Message; m != nil && !m.Rival && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
+		if m := o.Message; m != nil && m.Rival == "" && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
 			if m.Family == "pacs.008" {
 				ids[m.UETR] = m.ID
 			}
@@ -247,9 +255,23 @@ func (j *judge) messagesByPayment() map[string][]*message {
 	return messages
 }
 
-// isRejection reports whether an entry is the verdict on a return that is too large, which is the only fault that a client's messages have.
-func (e entry) isRejection() bool {
-	return e.Reference == "RJCT AM09" && e.Kind == "" && amountOf(e) == 0 && e.From == e.To && e.Outcome == "expired"
+// rejection returns the code of an entry that is a gateway's verdict on a message, and "" for any other.
+func (e entry) rejection() string {
+	if code, ok := strings.CutPrefix(e.Reference, "RJCT "); ok && e.Kind == "" && amountOf(e) == 0 && e.From == e.To && e.Outcome == "expired" {
+		return code
+	}
+	return ""
+}
+
+// rivals has the UETRs that were sent with a used TxId.
+func (j *judge) rivals() map[name]bool {
+	sent := map[name]bool{}
+	for _, o := range j.ops {
+		if m := o.Message; m != nil && m.Rival != "" {
+			sent[name{processorOf(m.From), m.UETR}] = true
+		}
+	}
+	return sent
 }
 
 // unpaidReturns counts each processor's RtrIds that never got ACSC. Each can be logged with one rejection.

@@ -12,8 +12,6 @@ func (s *story) addMessages(add func(string, op)) {
 	tell("lapsed", "pacs.002", "21", 9, reply{Status: "RJCT", Reason: "AB05"})
 	tell("delivered", "", "20", 8, reply{UETR: "20", Text: "Ada"})
 	tell("too large a return", "pacs.004", "20", 0, reply{Status: "RJCT", Reason: "AM09"})
-	tell("rival", "pacs.008", "99", 0, reply{Status: "RJCT", Reason: "AM05"})
-	s.named["rival"].Message.Rival = true
 }
 
 var messageDoctorings = map[string]map[string]func(*story){
@@ -23,9 +21,7 @@ var messageDoctorings = map[string]map[string]func(*story){
 		"another's position":      func(s *story) { s.named["paid"].Position = 9 },
 		"a lost name":             func(s *story) { s.named["delivered"].Message.Got.Text = "" },
 		"another amount":          func(s *story) { s.named["delivered"].Message.Got.Amount = "500" },
-		"a TxId used twice":       func(s *story) { s.named["rival"].Message.UETR = "21" },
 		"undecided, with its key": func(s *story) { s.named["paid"].Message.Got = reply{Status: "PDNG", Reason: "NARR"} },
-		"an undecided rival":      func(s *story) { s.named["rival"].Message.Got = reply{Status: "PDNG", Reason: "NARR"} },
 		"a return of nothing":     func(s *story) { s.named["too large a return"].Message.Got = reply{Status: "ACSC"} },
 	},
 	ruleReturns: {
@@ -42,6 +38,35 @@ var messageDoctorings = map[string]map[string]func(*story){
 		"more than was paid": func(s *story) { s.at(4).Amount = "61" },
 		"to another account": func(s *story) { s.at(4).To = "0:2" },
 	},
+}
+
+func TestAUsedTxIdGetsOneCodeWhichIsLogged(t *testing.T) {
+	verdict := func(code string) entry {
+		return entry{transfer: transfer{"99", "0:0", "0:0", "0", terms{Reference: "RJCT " + code}}, Outcome: "expired"}
+	}
+	paid := entry{transfer: transfer{"99", "0:0", "1:0", "11", terms{}}, Outcome: "held"}
+	for title, c := range map[string]struct {
+		first      string
+		logged     entry
+		got        reply
+		violations int
+	}{
+		"it may be paid":         {"held", verdict("AM05"), reply{Status: "RJCT", Reason: "AM05"}, 0},
+		"it was rejected":        {"insufficient_funds", verdict("AM04"), reply{Status: "RJCT", Reason: "AM04"}, 0},
+		"a TxId used twice":      {"held", paid, reply{Status: "RJCT", Reason: "AM05"}, 1},
+		"an undecided rival":     {"held", verdict("AM05"), reply{Status: "PDNG", Reason: "NARR"}, 1},
+		"called unpaid":          {"held", verdict("AM04"), reply{Status: "RJCT", Reason: "AM04"}, 1},
+		"called perhaps paid":    {"insufficient_funds", verdict("AM05"), reply{Status: "RJCT", Reason: "AM05"}, 1},
+		"its UETR is left free":  {"held", entry{}, reply{Status: "RJCT", Reason: "AM05"}, 1},
+		"another code is logged": {"held", verdict("AM04"), reply{Status: "RJCT", Reason: "AM05"}, 1},
+	} {
+		j := &judge{checks: map[string]int{}, violations: map[string][]string{}}
+		j.log = &replay{byName: map[name]entry{{0, "20"}: {Outcome: c.first}, {0, "99"}: c.logged}}
+		j.judgeMessage(&op{Message: &message{Family: "pacs.008", UETR: "99", From: "0:0", To: "1:0", Rival: "20", Got: c.got}})
+		if found := j.violations[ruleInstant]; len(found) != c.violations {
+			t.Errorf("%s: the violations are %v", title, found)
+		}
+	}
 }
 
 // Processors 0 and 2 have each used one TxId. Of two returns of each payment, with the same RtrIds and amounts, only one fits.

@@ -73,7 +73,7 @@ var needFaults = map[string][]string{
 }
 
 const (
-	formatVersion        = 6
+	formatVersion        = 7
 	nonceSize, maxHailed = 16, 64
 )
 
@@ -482,12 +482,15 @@ func (j *judge) judgeOrigins() {
 		e := j.log.byName[name{sent.processor, sent.Key}]
 		j.check(ruleRefused, o, first[sent] != nil || e.transfer != sent.transfer, "%v was only ever refused (%d), but is logged", e, o.Status)
 	}
-	messages, rejectable := j.messagesByPayment(), j.unpaidReturns()
+	messages, rejectable, rivals := j.messagesByPayment(), j.unpaidReturns(), j.rivals()
 	for _, e := range beyond(j.history, begin.Position) {
 		if !slices.Contains(begin.Processors, e.processor) || slices.Contains(unsentKinds, e.Kind) {
 			continue
 		}
-		if e.isRejection() {
+		if e.rejection() != "" && rivals[name{e.processor, e.Key}] {
+			continue
+		}
+		if e.rejection() == "AM09" { // a return that is too large
 			rejectable[e.processor]--
 			j.check(ruleSent, nil, rejectable[e.processor] >= 0, "%v rejects a return that nobody sent, or one that was paid", e)
 			continue

@@ -116,7 +116,12 @@ func TestJoinersThatNeedEarlierOnesWaitUntilThoseVote(t *testing.T) {
 // Of 28 validators, 18 must hold their shares. In the rolls, s has all of them, and r is being repaired. The capitals are of a
 // network that began to code at block 20, and A keeps the blocks before that. The liar l says that there are none.
 func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
-	network := testnet.New(testnet.Shape{Committees: 4, Size: 7, Reserves: 1, Protocol: ledger.LatestProtocol})
+	t.Run("29 validators need 19 holders", func(t *testing.T) { outrunRepairs(t, ledger.Protocol6, 19) })
+	t.Run("or 18, if the reserve has shards of its own", func(t *testing.T) { outrunRepairs(t, ledger.Protocol7, 18) })
+}
+
+func outrunRepairs(t *testing.T, protocol ledger.Protocol, need int) {
+	network := testnet.New(testnet.Shape{Committees: 4, Size: 7, Reserves: 1, Protocol: protocol})
 	leaver := network.Roster.Validators[shares.Places(network.Roster)[0]]
 	leaver.Address = "elsewhere:1"
 	moved := must(network.Roster.Preview(network.Scheme, &ledger.Amendment{Validators: []ledger.Change{{ID: shares.Places(network.Roster)[0], Validator: leaver}}}))
@@ -126,6 +131,7 @@ func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 		"sssssssssssssssssssssssssssss": false,
 		"-ssssssssssssssssssrrrrrrrrrr": false,
 		"ssssssssssssssssssrrrrrrrrrrs": true,
+		"sssssssssssssssssrrrrrrrrrrrs": true,
 		"SAAAAAAAAAASSSSSSSSSSSSSSSSSS": false,
 		"AAAAAAAAAASSSSSSSSSSSSSSSSSSS": true,
 		"SlllllllllSSSSSSSSSSSSSSSSSSS": true,
@@ -144,8 +150,9 @@ func TestAnAmendmentCannotOutrunRepairs(t *testing.T) {
 			t.Errorf("%s: %v", letters, err)
 		}
 		r = Readiness{Review: &Review{Before: network.Roster, After: moved}, AcceptStall: true}
-		if err := r.Check(network.Roster, present); !r.Matters() || strings.Contains(letters, "r") && !errors.Is(err, ErrLoss) {
-			t.Errorf("%s: 29 validators need 19 holders, but one may move: %v", letters, err)
+		err, staying := r.Check(network.Roster, present), strings.Count(letters[1:], "s")
+		if !r.Matters() || strings.Contains(letters, "r") && errors.Is(err, ErrLoss) != (staying < need) {
+			t.Errorf("%s: the first may move, and %d stay: %v", letters, staying, err)
 		}
 	}
 }
