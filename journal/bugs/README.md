@@ -483,3 +483,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1083: a caller's acceptance passed for a gateway's, and a gateway's second one did not](bug-1083-a-plain-key-passed-for-a-gateways-acceptance.md)
 - [1086: a TxId that got RJCT was paid later, if its UETR was rejected at the same time](bug-1086-a-rivals-rejection-passed-for-ones-own.md)
 - [1120: on a long link, a forwarder's window stayed narrow](bug-1120-a-forwarders-window-stayed-narrow.md)
+- [1124: validators that an order had removed ruled that order out](bug-1124-removed-validators-rule-out-their-order.md)

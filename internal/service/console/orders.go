@@ -30,7 +30,6 @@ func (c *Console) ruleOutOrders(ctx context.Context) error {
 	if err := r.trusted().Check(time.Now()); err != nil || sure {
 		return nil // the look-up says why a trust that has expired gives no answer
 	}
-	began := time.Now()
 	if !moving || !r.hasRecentSeal(ctx, shown, height) {
 		if err := r.pollOrders(ctx, shown); err != nil {
 			return err
@@ -38,7 +37,7 @@ func (c *Console) ruleOutOrders(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sureAt = began
+	r.sureAt = time.Now()
 	return nil
 }
 
@@ -55,7 +54,9 @@ func (r *reader) hasRecentSeal(ctx context.Context, shown *ledger.Roster, height
 		})
 }
 
-// pollOrders asks the whole fleet for its amendments, until more than may lie know of no other order, or tell of the same one.
+// pollOrders asks the whole fleet for its amendments, until more than may lie tell of the same order, or a quorum knows of no other.
+// A log that stalls may have no quorum. More than may lie then do, if all have had time to answer and none tells of an order.
+// They do not at once, since an order may have removed half of the fleet.
 func (r *reader) pollOrders(ctx context.Context, shown *ledger.Roster) error {
 	known := r.inquire(shown).roster
 	answers, enough := make(chan answer, 2*len(known.Fleet)), ledger.Faults(len(known.Fleet))+1
@@ -64,9 +65,13 @@ func (r *reader) pollOrders(ctx context.Context, shown *ledger.Roster) error {
 		defer r.routes.Delete(routesCall{id, answers})
 	}
 	heard, votes, checked := map[ledger.ValidatorID]bool{}, map[canon.Hash]int{}, known
-	for again := time.After(0); ; {
+	none, waited := canon.Hash{}, false
+	for again, asked := time.After(0), false; votes[none] < ledger.Quorum(len(known.Fleet)) && (!waited || votes[none] < enough || len(votes) > 1); {
 		select {
 		case <-ctx.Done():
+			if len(votes) > 1 {
+				return errors.New("some validators tell of a restart order that this console lacks, and too few answer to settle that; save the order with `tidewater anchor --from`, and start it again")
+			}
 			return fmt.Errorf("%d validators have answered, and it takes %d to rule out a restart order; is the console's key that of an auditor?", len(heard), enough)
 		case <-again:
 			for _, id := range known.Fleet {
@@ -74,7 +79,7 @@ func (r *reader) pollOrders(ctx context.Context, shown *ledger.Roster) error {
 					r.send(&wire.Follow{From: math.MaxUint64}, id)
 				}
 			}
-			again = time.After(askTimeout)
+			again, asked, waited = time.After(askTimeout), true, asked
 		case a := <-answers:
 			if heard[a.from] {
 				continue
@@ -85,17 +90,16 @@ func (r *reader) pollOrders(ctx context.Context, shown *ledger.Roster) error {
 				continue
 			}
 			checked = theirs // so that the same amendments are not checked again
-			ordered, news := theirs.Former(theirs.Incarnation()), canon.Hash{}
+			ordered, news := theirs.Former(theirs.Incarnation()), none
 			if ordered != nil && !known.DescendsFrom(ordered) {
 				news = ordered.Hash
 			}
-			if votes[news]++; votes[news] == enough && news.IsZero() {
-				return nil
-			} else if votes[news] == enough {
+			if votes[news]++; news != none && votes[news] == enough {
 				return r.takeOrder(ordered)
 			}
 		}
 	}
+	return nil
 }
 
 func (r *reader) takeOrder(ordered *ledger.Roster) error {

@@ -1,12 +1,16 @@
 package console
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -42,6 +46,34 @@ func TestAConsoleOfAnOldDiskShowsNothingThatAnOrderGaveUp(t *testing.T) {
 			}
 			if w := get(c, fmt.Sprint("/api/positions/", kept), "secret"); w.Code != http.StatusOK {
 				t.Errorf("a kept payment gives %d: %.200s", w.Code, w.Body)
+			}
+		})
+	}
+}
+
+// An order may remove half of the fleet. Those are more than may lie, and may answer first.
+func TestValidatorsThatAnOrderRemovedDoNotRuleItOut(t *testing.T) {
+	s := testnet.New(testnet.Shape{Committees: 1, Reserves: 4, BLS: true}).Sealer()
+	s.Seal()
+	_, order := s.Restarted(s.State.Height())
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			ids, missed, told := random.Perm(8), 3+random.IntN(2), 1+random.IntN(4)
+			r := newReader(s.Network.Trust(), s.Network.Auditor)
+			defer r.pool.Close()
+			r.send = func(_ wire.Message, to ...ledger.ValidatorID) {
+				if rank := ids[to[0]]; rank < missed {
+					r.receive(to[0], &wire.Routes{})
+				} else if rank < missed+told {
+					time.AfterFunc(time.Duration(random.IntN(1500))*time.Millisecond, func() { r.receive(to[0], &wire.Routes{Amendments: order.Roster.Amendments}) })
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), lookupTimeout)
+			defer cancel()
+			err := r.pollOrders(ctx, s.Network.Roster)
+			if knows := r.resolve(s.Network.Roster).Hash == order.Roster.Hash; knows != (told > 2) || knows != (err == nil) {
+				t.Errorf("%d have missed the order and %d tell of it; the console knows it: %v, %v", missed, told, knows, err)
 			}
 		})
 	}
