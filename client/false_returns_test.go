@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -92,4 +94,38 @@ func TestAFalseReturnIsChargedOnceHoweverManyReadIt(t *testing.T) {
 			t.Error("after one false return:", err)
 		}
 	})
+}
+
+// wholeHistory has a payment at each position. A look-up takes as long as one in a gateway's files was measured to.
+type wholeHistory struct{ History }
+
+func (wholeHistory) Floor() uint64 { return 0 }
+
+func (wholeHistory) Position() uint64 { return 1 << 40 }
+
+func (wholeHistory) Event(position uint64) (ledger.Logged, bool, error) {
+	time.Sleep(19 * time.Microsecond)
+	return ledger.Logged{Position: position, Outcome: ledger.Posted, Entry: testnet.Transfer(position, "0:1", "1:1", 1)}, true, nil
+}
+
+// A stream has one order, so it falls ever further behind if a sender's entries take longer to screen than to send.
+func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
+	const perSecond, lasting = 150_000, 100 * time.Millisecond // under a third of the usual quota
+	entries := make([]*ledger.Logged, perSecond*lasting/time.Second)
+	for i := range entries {
+		entries[i] = &ledger.Logged{Processor: 2, Position: uint64(len(entries) + 1 + i), Outcome: ledger.Posted, Entry: testnet.Transfer(1, "2:1", "0:1", 1)}
+		entries[i].Returns = uint64(1 + i)
+	}
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		c, began := idleClient(t), time.Now()
+		c.options.History = wholeHistory{}
+		for i, l := range entries {
+			if is, err := c.ScreenReturn(t.Context(), l, slices.Values(entries[i+1:])); is || err != nil && !errors.Is(err, ErrUnchecked) {
+				t.Fatal(is, err)
+			}
+		}
+		took = time.Since(began)
+	})
+	expected.Require(t, took <= lasting, "the %d false returns of %v took %v of simulated time", len(entries), lasting, took)
 }

@@ -39,3 +39,7 @@ The log's side of that was built, on the branch `tried-105-signed-word`: a remov
 No default path gains from it, since every one refuses already.
 
 TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.
+
+**What is left. Status: open.** That test has since been replaced. Approvers still sign a removal without any word from the fleet, and its submitter alone can override the checks.
+A model that reviewed the design named a fix, which is untried: make the submitter's checks in each `amend approve`.
+`TestARemovalThatMayStrandBlocksIsNotApprovedUnchecked` is expected to fail. That command approves the removal of 12 of 16 validators while none runs. It does not show the loss of blocks either.

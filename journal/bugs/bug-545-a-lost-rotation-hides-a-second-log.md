@@ -33,3 +33,7 @@ A model that checked this named a fix that is untried: validators say only that 
 
 **Cost.** A contradicted gateway exits 5 s later. A client that has a seal makes two handshakes for each refusal. Strangers can have a validator verify a seal and read two blocks, within a tenth of one thread for all of them.
 The holder of any receipt can now show its seal to a validator that is not current, as only members could.
+
+**The former key can spend again. Status: open.** A restart order trusts the keys of the block that it keeps, so it undoes a rotation in the lost blocks unless its proposer knows of that.
+A model that reviewed the design named a fix, which is untried: have an order suspend each processor that has not confirmed its key.
+`TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder` is expected to fail. The key is refused after its rotation, and pays after the order.

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -101,6 +102,21 @@ func TestAPaymentOvertakesAnotherPayersFlood(t *testing.T) {
 			t.Fatalf("%d others came first", before)
 		}
 	}
+}
+
+// A payee may take a second over each page, and an instant payment has only so many.
+func TestAPayersLargeFileCostsAnotherAtMostAPage(t *testing.T) {
+	const file, limit = 2_000_000, 1000
+	log, c, pages := append(slices.Repeat(paymentsFrom{2}, file), 1), cursor{}, 0
+	for ; ; pages++ {
+		page := log.take(t, &c, limit, limit)
+		if len(page) == 0 {
+			t.Fatal("the other payer's message never came")
+		} else if slices.Contains(page, file+1) {
+			break
+		}
+	}
+	expected.Require(t, pages <= 1, "%d pages of a file of %d came before another payer's message", pages, file)
 }
 
 func TestPayersGetEqualPartsOfAPage(t *testing.T) {

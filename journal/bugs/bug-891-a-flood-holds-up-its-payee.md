@@ -1,0 +1,20 @@
+# 891: under the instant preset, one payer can stop a payee's own payments (open)
+
+Date: 2027-01-10. Commit: 5151f1b8. Status: current.
+
+**Found by** a model that tested the system at its limits. It saw this once, and read the second part below in the code.
+
+**How it showed.** A payer sent 900,000 transfers a second, each with a reference and `returns`, to 2.5 million accounts of one payee. After 40 s the payee's own payments waited up to 22 s, while another gateway's took 0.1 s.
+No one member is supposed to be able to stop another.
+
+**Cause.** The payee's history took about 750,000 a second, which is less than the preset's quota admits. The client's loop waits for room in its feed (`offer` in `client/feed.go`), and the same loop sends and answers the payee's own payments.
+
+**The second part.** A bookmark has every open hold, so with many holds they come less often (`internal/protocol/chain/bookmark.go`). With four million, one comes in 64 million entries, and a restart at the peak may execute minutes of the log.
+That was not seen: with eight million holds, a killed validator voted again within 10 s.
+
+**Status: open.** No fix has been tried.
+
+**The fixes to try.** Let the loop go on past a slow feed, and read what the feed is owed again, as it does while the feed waits for a verdict. Have a bookmark keep only the holds that have changed since the last.
+
+**Test.** `TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork` is expected to fail. In simulated time it gives blocks to a feed at the finder's two rates, and the loop falls ever further behind. It does not measure the history itself.
+The second part has no test, since it takes millions of holds and tens of millions of entries, which is more than seconds of work.
