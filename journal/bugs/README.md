@@ -497,3 +497,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [887: an audit gives up if every validator needs over 4 s for a coded block (open)](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
 - [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)
+- [1143: a main gateway has no say after its standby has paid (open)](bug-1143-a-main-gateway-had-no-say.md)

@@ -182,7 +182,7 @@ func (j *judge) judgeMessage(o *op) {
 	case got.Status == "PDNG":
 	case m.Rival != "":
 		first := j.log.byName[name{processorOf(m.From), m.Rival}]
-		right := got.Status == "RJCT" && got.Reason == rivalsCodes[first.Outcome] && hold.rejection() == got.Reason
+		right := got.Status == "RJCT" && got.Reason != "" && got.Reason == rivalsCodes[first.Outcome] && hold.rejection() == got.Reason
 		j.check(ruleInstant, o, right, "the TxId of %v got %+v, and the log has %v", first, got, hold)
 	case m.Family == "pacs.004":
 		j.judgeReturnMessage(o, end)
@@ -263,11 +263,11 @@ func (e entry) rejection() string {
 	return ""
 }
 
-// rivals has the UETRs that were sent with a used TxId.
+// rivals has the UETRs that were sent with a used TxId, and not refused outright.
 func (j *judge) rivals() map[name]bool {
 	sent := map[name]bool{}
 	for _, o := range j.ops {
-		if m := o.Message; m != nil && m.Rival != "" {
+		if m := o.Message; m != nil && m.Rival != "" && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
 			sent[name{processorOf(m.From), m.UETR}] = true
 		}
 	}

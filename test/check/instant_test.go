@@ -54,6 +54,7 @@ func TestAUsedTxIdGetsOneCodeWhichIsLogged(t *testing.T) {
 		"it may be paid":         {"held", verdict("AM05"), reply{Status: "RJCT", Reason: "AM05"}, 0},
 		"it was rejected":        {"insufficient_funds", verdict("AM04"), reply{Status: "RJCT", Reason: "AM04"}, 0},
 		"a TxId used twice":      {"held", paid, reply{Status: "RJCT", Reason: "AM05"}, 1},
+		"paid, with no reason":   {"posted", paid, reply{Status: "RJCT"}, 1},
 		"an undecided rival":     {"held", verdict("AM05"), reply{Status: "PDNG", Reason: "NARR"}, 1},
 		"called unpaid":          {"held", verdict("AM04"), reply{Status: "RJCT", Reason: "AM04"}, 1},
 		"called perhaps paid":    {"insufficient_funds", verdict("AM05"), reply{Status: "RJCT", Reason: "AM05"}, 1},
@@ -66,6 +67,17 @@ func TestAUsedTxIdGetsOneCodeWhichIsLogged(t *testing.T) {
 		if found := j.violations[ruleInstant]; len(found) != c.violations {
 			t.Errorf("%s: the violations are %v", title, found)
 		}
+	}
+}
+
+func TestOnlyARivalThatWasTakenExcusesItsRejection(t *testing.T) {
+	j := new(judge)
+	for uetr, status := range map[string]int{"taken": 200, "unanswered": 0, "refused": 429, "unavailable": 503} {
+		j.ops = append(j.ops, &op{Status: status, Message: &message{UETR: uetr, From: "0:0", Rival: "20"}})
+	}
+	j.ops = append(j.ops, &op{Status: 200, Message: &message{UETR: "20", From: "0:0"}})
+	if rivals := j.rivals(); len(rivals) != 2 || !rivals[name{0, "taken"}] || !rivals[name{0, "unanswered"}] {
+		t.Errorf("the rivals are %v", rivals)
 	}
 }
 
