@@ -498,3 +498,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
 - [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)
 - [1143: a main gateway has no say after its standby has paid (open)](bug-1143-a-main-gateway-had-no-say.md)
+- [1141: an inquiry gave AM04 for a rejected UETR beside a paid TxId](bug-1141-an-inquiry-hid-a-paid-txid.md)
+- [1142: a directory behind a new link passed for one that was written in place](bug-1142-a-new-link-passed-for-a-copied-directory.md)

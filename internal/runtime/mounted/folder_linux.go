@@ -3,6 +3,7 @@ package mounted
 import (
 	"bytes"
 	"encoding/binary"
+	"os"
 	"path/filepath"
 	"syscall"
 )
@@ -40,7 +41,8 @@ func (w *folderWatch) wasCreated(path string) bool {
 		}
 	}
 	_, _ = syscall.InotifyAddWatch(w.fd, filepath.Dir(path), syscall.IN_CREATE|syscall.IN_MOVED_TO) // again, since the folder may be another
-	return w.created
+	info, err := os.Lstat(path)
+	return w.created && err == nil && info.Mode().IsRegular() // a new link says nothing of its target
 }
 
 func (w *folderWatch) close() {

@@ -144,6 +144,11 @@ func TestADirectoryThatIsHalfWrittenIsNotTakenUp(t *testing.T) {
 		routes()
 		must(t, errors.Join(os.Rename(file, file+".bak"), os.WriteFile(file, []byte(shorter), 0o600)))
 		want(t, "the banks, when half of a new file is there", routes(), "[{HARBNL2A 0:90 false} {QUAYIE2D 1:90 false}]")
+		target := fileWith(t, whole)
+		must(t, errors.Join(os.Remove(file), os.Symlink(target, file)))
+		routes()
+		must(t, os.Rename(fileWith(t, shorter), target))
+		want(t, "the banks of a file that is renamed behind a new link", routes(), "[{HARBNL2A 0:90 false}]")
 	})
 }
 

@@ -213,6 +213,8 @@ func TestARejectionHoldsForEachOfItsIdentifiers(t *testing.T) {
 		report := b.send(t, b.payer, pacs008(credit(70, ids, "5", "")))
 		want(t, "its correction", fmt.Sprint(report.statuses(), " ", report.advises("UETR and TxId")), "RJCT AM04 true")
 		want(t, "an inquiry about that", status(pacs028(t, tag("OrgnlTxId", "U")+`<OrgnlTxRef><IntrBkSttlmAmt Ccy="TND">5</IntrBkSttlmAmt></OrgnlTxRef>`)), "RJCT AM04")
+		want(t, "a payment", status(pacs008(credit(72, tag("TxId", "P"), "1", ""))), "ACSC")
+		want(t, "an inquiry with its TxId and a rejected UETR", status(pacs028(t, tag("OrgnlTxId", "P")+tag("OrgnlUETR", document(ids).all("UETR")))), "RJCT AM05")
 
 		shared, rivals := tag("UETR", uuid.NewString()), []string{"V", "W", "X"}
 		for i, id := range rivals {

@@ -18,12 +18,8 @@ func (x *exchange) inquire(ctx context.Context) error {
 		o := &x.transactions[i].Original
 		payment, err := x.findEither(overtime, o)
 		fits := payment != nil && (isRejected(o, payment) || o.FitsLog(payment) && o.FitsDetails(payment)) && o.Agrees(payment)
-		if err == nil && !fits && hasFailed(o, payment) && !o.IsOfReturn() {
-			x.statuses[i] = iso20022.Rejection(rejectionOrFailure(&payment.Logged))
-			return
-		}
-		if err == nil && !fits && !x.hasLostDetails(payment) {
-			if x.statuses[i], err = x.rejectionOfTxID(overtime, o); x.statuses[i].Final() {
+		if err == nil && (!fits || isRejected(o, payment)) {
+			if x.statuses[i], err = x.rejectionOfEither(overtime, o); x.statuses[i].Final() {
 				return
 			}
 		}
@@ -52,21 +48,32 @@ func (x *exchange) inquire(ctx context.Context) error {
 	return nil
 }
 
-// rejectionOfTxID returns a final status if an inquiry gives a TxId that is logged with a rejection, beside a UETR that is free or another's.
-func (s *Service) rejectionOfTxID(ctx context.Context, o *iso20022.Original) (none iso20022.Status, _ error) {
-	if o.Key == (ledger.Key{}) || len(o.Positions) > 0 {
+// rejectionOfEither returns a final status if an inquiry's UETR or its TxId is rejected. It is the one that a payment with both would get.
+func (s *Service) rejectionOfEither(ctx context.Context, o *iso20022.Original) (none iso20022.Status, _ error) {
+	if len(o.Positions) > 0 || o.IsOfReturn() {
 		return none, nil
+	}
+	first, err := s.sentUnder(ctx, o)
+	if err != nil {
+		return none, err
 	}
 	byTxID := *o
 	byTxID.Key = ledger.Key{}
-	named, _ := s.sentUnder(ctx, &byTxID) // or it stays pending
-	if !hasFailed(o, named) || o.IsOfReturn() {
-		return none, nil
-	}
-	fault := rejectionOrFailure(&named.Logged)
-	if other, err := s.sentUnder(ctx, o); err != nil {
+	second, err := s.sentUnder(ctx, &byTxID)
+	if err != nil && !errors.Is(err, errLostName) {
 		return none, err
-	} else if other != nil && other.Outcome.Succeeded() {
+	}
+	var fault *iso20022.Fault
+	tookEffect := false
+	for _, p := range []*iso20022.Payment{second, first} {
+		if hasFailed(o, p) {
+			fault = rejectionOrFailure(&p.Logged)
+		}
+		tookEffect = tookEffect || p != nil && p.Outcome.Succeeded()
+	}
+	if fault == nil {
+		return none, nil
+	} else if tookEffect {
 		fault = &iso20022.Fault{Code: iso20022.Duplicate, Reason: anotherTransaction}
 	}
 	return iso20022.Rejection(fault), nil
