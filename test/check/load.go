@@ -49,6 +49,8 @@ func newLoad(o *options, n *network) (*load, error) {
 	if o.heavy {
 		processors++
 	}
+	draw := o.rng("options")
+	forwards, logsAccess := draw.IntN(datedID+2), draw.IntN(datedID+2) // of the processors that send, one or none; the others duel
 	for p := range processors {
 		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
 		c.incoming, c.dated = make(chan entry, maxCalls), o.horizon > 0 && p == datedID && processors >= openerID
@@ -59,6 +61,9 @@ func newLoad(o *options, n *network) (*load, error) {
 		if p == 1 {
 			flags = []string{"--max-pending", "65536"} // so that a flood gets 429
 		}
+		if p == forwards && p <= datedID {
+			flags = append(flags, "--forward")
+		}
 		if c.gateways[0], err = newGateway(n, rec, out, p, "a", flags...); err != nil {
 			return nil, err
 		}
@@ -67,6 +72,9 @@ func newLoad(o *options, n *network) (*load, error) {
 		}
 		if c.gateways[1], err = newGateway(n, rec, out, p, "b", flags...); err != nil {
 			return nil, err
+		}
+		if g := c.gateways[0]; p == logsAccess && p <= datedID {
+			g.command = append(g.command, "--access-log", filepath.Join(out, g.name+"-access.jsonl"))
 		}
 		if c.dated {
 			c.gateways[0].setHorizon(o.horizon)
