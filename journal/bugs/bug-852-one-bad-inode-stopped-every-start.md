@@ -12,6 +12,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 So a stale mark does not come back when the fault passes. Profiles and header hashes also read the former file, which may be the only copy. Profiles keep the names that they had.
 Outside the store, an old stamp that cannot be deleted stays, an order is noted in `roster_file` if `roster.json` cannot be replaced, and the sync of a copy passes over such a file.
 
+**What was wrong on the way.** At first any rename from such a name counted as done. `TestEveryFailedCall` showed that a new segment, with a vote in it, could so be published to nowhere. Only a file that is put aside may now stay behind.
+
 A failed write or sync of a file that can be reached still stops the validator.
 
 **Test.** `TestNoFileWithABadInodeStopsTheStore` fails every call on each file in turn, and then on its spare. It fails without the fix.

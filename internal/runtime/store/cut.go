@@ -76,7 +76,7 @@ func (f folder) move(to folder, names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := f.fs.Rename(f.join(name), to.join(name)); err != nil && !isLost(err) {
+		if err := f.fs.putAside(f.join(name), to.join(name)); err != nil && !isLost(err) {
 			return err
 		}
 	}

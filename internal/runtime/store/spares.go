@@ -180,15 +180,31 @@ func (s *spares) Create(path string) (file disk.File, err error) {
 	return file, err
 }
 
-// Rename implements disk.FS. A file that cannot be reached stays where it is, and counts as gone from there.
-func (s *spares) Rename(from, to string) error {
-	return s.leave(from, func(source string) error {
+// Rename implements disk.FS.
+func (s *spares) Rename(from, to string) error { return s.leave(from, s.renameTo(to)) }
+
+func (s *spares) renameTo(to string) func(source string) error {
+	return func(source string) error {
 		return s.replace(to, func(target string) error { return s.FS.Rename(source, target) })
-	})
+	}
 }
 
+// putAside is Rename for a file that need not arrive. One that cannot be reached stays where it is, and counts as gone from there.
+func (s *spares) putAside(from, to string) error { return s.leave(from, s.orBury(s.renameTo(to))) }
+
 // Remove implements disk.FS.
-func (s *spares) Remove(path string) error { return s.leave(path, s.FS.Remove) }
+func (s *spares) Remove(path string) error { return s.leave(path, s.orBury(s.FS.Remove)) }
+
+func (s *spares) orBury(call func(current string) error) func(string) error {
+	return func(current string) error {
+		err := call(current)
+		if err == nil || !disk.Unreachable(s.FS, current) {
+			return err
+		}
+		s.log.Warn("a file cannot be reached, so it stays on the disk, and is no longer used", "file", current, "error", err)
+		return s.bury(current)
+	}
+}
 
 // leave takes a name away by some call, and sees to it that no earlier file of that name comes back.
 func (s *spares) leave(path string, call func(current string) error) error {
@@ -201,10 +217,7 @@ func (s *spares) leave(path string, call func(current string) error) error {
 			return err
 		}
 	}
-	if err = call(current); err != nil && disk.Unreachable(s.FS, current) {
-		s.log.Warn("a file cannot be reached, so it stays on the disk, and is no longer used", "file", current, "error", err)
-		return s.bury(current)
-	}
+	err = call(current)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.depths, path) // if it was a folder

@@ -161,3 +161,11 @@ func TestAnOrdersMarkThatCannotBeReadKeepsTheVotesForALaterStart(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftThatCannotBeReachedDoesNotCountAsPublished(t *testing.T) {
+	fs := created(t)
+	writeFile(t, fs, dir+"/mark"+draftSuffix, nil)
+	if folderOn(withBadInodes(fs, dir+"/mark"+draftSuffix), dir).fs.Rename(dir+"/mark"+draftSuffix, dir+"/mark") == nil {
+		t.Error("it has been renamed to nothing")
+	}
+}

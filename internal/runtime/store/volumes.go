@@ -135,12 +135,12 @@ func (h *shelf) SetAside(v *shares.Volume) error {
 		return err
 	}
 	if h.tomes.has(tome) {
-		if err := h.unbind(tome, func(path string) error { return h.dir.fs.Rename(path, path+aside) }); err != nil {
+		if err := h.unbind(tome, func(path string) error { return h.dir.fs.putAside(path, path+aside) }); err != nil {
 			return err
 		}
 	}
 	dir, name := h.locate(v.Number)
-	if err := h.change(func() error { return cmp.Or(dir.fs.Rename(dir.join(name), dir.join(name+aside)), dir.sync()) }); err != nil {
+	if err := h.change(func() error { return cmp.Or(dir.fs.putAside(dir.join(name), dir.join(name+aside)), dir.sync()) }); err != nil {
 		return err
 	}
 	h.count.CompareAndSwap(v.Number+1, v.Number)
