@@ -500,3 +500,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1143: a main gateway has no say after its standby has paid (open)](bug-1143-a-main-gateway-had-no-say.md)
 - [1141: an inquiry gave AM04 for a rejected UETR beside a paid TxId](bug-1141-an-inquiry-hid-a-paid-txid.md)
 - [1142: a directory behind a new link passed for one that was written in place](bug-1142-a-new-link-passed-for-a-copied-directory.md)
+- [1140: a resumed audit wrote a restarted log over the lost blocks of its export](bug-1140-resumed-audit-writes-over-lost-blocks.md)

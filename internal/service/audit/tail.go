@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,17 +36,49 @@ func (a *auditor) passTail(b *proof.Block) (passed bool, err error) {
 	case err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, canon.ErrMalformed):
 		return false, err
 	case err != nil || held.Check() != nil || verifyVotes(a.Scheme, chain.RosterOf(a.state.Roster(), &held.Header), held) != nil:
-		raw.data, seal.data = canon.Encode(canon.Func(b.CodeCanonical)), canon.Encode(canon.Func(b.CodeVotes))
+		canonical := canon.Encode(canon.Func(b.CodeCanonical))
+		if !bytes.Equal(raw.data, canonical) {
+			if err := e.raw.checkOnlyDamaged(b, len(canonical), raw, seal); err != nil {
+				return false, err
+			}
+		}
+		raw.data, seal.data = canonical, canon.Encode(canon.Func(b.CodeVotes))
 		if err := errors.Join(e.raw.mendTail(raw.data), e.seals.mendTail(seal.data)); err != nil {
 			return false, err
 		}
 	case held.Header != b.Header:
-		return false, fmt.Errorf("%s has another block %d than the log, as after a restart order; keep it, and start afresh with other files", e.raw.file.Name(), b.Header.Height)
+		return false, e.raw.errOtherBlock(b)
 	}
 	e.raw.mute, e.seals.mute = true, true
 	e.raw.writeRecord(raw.data)
 	e.seals.writeRecord(seal.data)
 	return true, nil
+}
+
+func (o *output) errOtherBlock(b *proof.Block) error {
+	return fmt.Errorf("%s has another block than the log's %d, as after a restart order; keep it, and start afresh with other files", o.file.Name(), b.Header.Height)
+}
+
+// checkOnlyDamaged makes sure that a block's record, of some length, would be written over no whole block of another log. Such a one may
+// have lost its seal, or lie behind damage, where the two logs' records no longer begin at the same places.
+func (o *output) checkOnlyDamaged(b *proof.Block, length int, raw, seal record) error {
+	var held, votes proof.Block
+	height, whole := decodeCanonical(raw.data, &held)
+	decodeVotes(seal.data, &votes)
+	if whole && height != 0 && held.Check() == nil && held.Header != b.Header && votes.Seal.Digest != b.Header.Hash() {
+		return o.errOtherBlock(b)
+	}
+	file, err := os.Open(o.file.Name())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	behind := records{decode: decodeCanonical, file: file, size: o.tail}
+	next, end := behind.search(o.written.Length+1), o.written.Length+lengthBytes+int64(length)
+	if height, _ = behind.head(behind.bytes(next, headBytes)); next < o.tail && (next < end || next > end && height <= b.Header.Height+1) {
+		return o.errOtherBlock(b)
+	}
+	return nil
 }
 
 func (o *output) nextInTail() (r record) {

@@ -117,3 +117,43 @@ func importable(t *testing.T, raw string, log []*proof.Block) (heights []uint64)
 	}
 	return heights
 }
+
+// An order has given up a part of the tail, whose seals are lost or damaged. So may be the first lost block itself.
+func TestAResumedAuditWritesOverNoBlockOfAnotherLog(t *testing.T) {
+	s := history(testnet.Shape{}, 20)
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, o, backup := rand.New(rand.NewPCG(seed, 0)), options(s), t.TempDir()
+			serve := func(blocks []*proof.Block) Options { o.Sources = []Source{memory{"memory", blocks}}; return o }
+			o.State, o.Files = t.TempDir(), filesIn(t.TempDir())
+			kept := 4 + random.IntN(10)
+			run(t, serve(s.Blocks[:4]))
+			seals := read(t, SealsOf(o.Files.Raw))
+			if err := os.CopyFS(backup, os.DirFS(o.State)); err != nil {
+				t.Fatal(err)
+			}
+			run(t, serve(s.Blocks[:kept]))
+			lostFrom := len(read(t, o.Files.Raw))
+			run(t, serve(s.Blocks))
+			if err := errors.Join(os.RemoveAll(o.State), os.Rename(backup, o.State)); err != nil {
+				t.Fatal(err)
+			}
+			raw := []byte(read(t, o.Files.Raw))
+			clear(raw[lostFrom:][:seed%2*sectorBytes])
+			write(t, o.Files.Raw, string(raw))
+			write(t, SealsOf(o.Files.Raw), seals+strings.Repeat("\x00", random.IntN(2)*2000))
+			before := importable(t, o.Files.Raw, s.Blocks)
+			restarted, _ := s.Restarted(uint64(kept))
+			for range 30 {
+				restarted.Seal()
+			}
+			if _, err := Run(t.Context(), serve(restarted.Blocks)); err == nil || !strings.Contains(err.Error(), "has another block") {
+				t.Errorf("a restarted log gives %v", err)
+			}
+			if after := importable(t, o.Files.Raw, s.Blocks); slices.ContainsFunc(before, func(height uint64) bool { return !slices.Contains(after, height) }) {
+				t.Errorf("the export had the blocks %v, and has %v", before, after)
+			}
+		})
+	}
+}
