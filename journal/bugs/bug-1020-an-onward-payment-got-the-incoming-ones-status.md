@@ -14,3 +14,5 @@ A recall, and an inquiry with an identifier and the bank's own `OrgnlMsgId`, nev
 **Test.** `TestAPaymentThatIsPassedOnIsNotTakenForTheOneThatCame`.
 
 **Cost.** An inquiry about an incoming payment that gives its UETR with an `OrgnlMsgId` that was never delivered now fits nothing.
+
+**Expected to fail.** `TestAnOnwardPaymentThatIsNotLoggedIsNotCalledSettled` shows the `ACSC` for an onward payment that is not logged.

@@ -15,3 +15,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestADirectoryThatIsHalfWrittenIsNotTakenUp`.
 
 **Cost.** Two descriptors.
+
+**Expected to fail.** `TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` shows a gateway that starts while its directory is half written, and gives a final `AC01`. The shared volume has no test.

@@ -18,3 +18,5 @@ So `withheld` says that the row is not paid, and a later `posted` in the results
 **Test.** `TestNoRowThatTheLogHasIsWithheld` failed without the fix.
 
 **Cost.** After an order, one look-up for each row of a CSV that was turned down, 64 at a time, or one request for each 1,000 rows of a pain.001.
+
+**Expected to fail.** `TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown` shows a later file's row that is withheld.

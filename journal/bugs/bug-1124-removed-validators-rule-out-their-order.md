@@ -15,3 +15,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestValidatorsThatAnOrderRemovedDoNotRuleItOut` draws who has missed the order, and who answers when. It failed without the fix.
 
 **Cost.** While the log stalls without a quorum, a look-up waits 2 s, at most once in 5 s. A liar that has an order which never came into force can then fail it.
+
+**Expected to fail.** `TestAConsoleThatHearsOnlyThoseThatMissedAnOrderDoesNotRuleItOut` shows a console that rules out an order on the word of three validators of eight.

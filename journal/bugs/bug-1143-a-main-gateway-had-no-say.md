@@ -11,4 +11,4 @@ After an ordinary blackout the validators waited for them. 5151f1b8 resumes.
 
 **The fix to try.** Have a gateway that is no standby take the generation back when the last writer has been quiet for a minute. It must not depose a standby that its callers are using.
 
-**Test.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter` requires this silence. No test is expected to fail, since none could pass along with that one until the gateway takes the generation back.
+**Test.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter` requires this silence. It waits only seconds. `TestAMainGatewayVouchesAgainOnceItsStandbyIsLongGone` waits two minutes, and is expected to fail.

@@ -21,3 +21,5 @@ A survivor that is too old to wait for a seal under the order used to be sent to
 **Cost.** The cut needs room for one segment.
 
 **What remains.** A log that had parted from the order's below that header is still put aside whole. The guide says to import it.
+
+**Expected to fail.** `TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave` shows an only archive that puts aside blocks which both logs have.

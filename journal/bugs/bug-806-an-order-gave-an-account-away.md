@@ -22,3 +22,5 @@ A repeated payment gets `account_closed`, and the processor can reopen the numbe
 **Cost.** A new protocol. Each order takes 120 MiB of every validator's memory with 60 processors and default quotas, and lists of accounts and balances grow by as many rows. For about five minutes after an order, a start replays from the last checkpoint before it.
 
 **Still open.** An order that knows nothing of an earlier one closes the same numbers, and then gives out those that the lost log did. The same goes for a processor's own number, if nobody knows the amendment that added it.
+
+**Expected to fail.** `TestAnOrderThatForgetsAnEarlierOneGivesNoAccountAway` shows an order that gives out the number which the log of an unknown order did.

@@ -18,3 +18,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestNoRowThatWasTurnedDownIsPaidAfterARestartOrder` draws outcomes and orders, between runs and within the first, for a CSV and a pain.001. It failed without the fix for 59 seeds of 60.
 
 **Cost.** On a log that has had an order, each run reads its earlier results. A pain.001 that is sent again goes in more parts, since it leaves out the rows that are final.
+
+**Expected to fail.** `TestARowThatWasTurnedDownIsNotPaidOnceTheResultsAreGone` shows the row that is paid once the results are gone.

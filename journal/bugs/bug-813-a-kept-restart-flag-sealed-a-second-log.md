@@ -24,3 +24,5 @@ That start believes a missing mark only if the trail is there and nothing was do
 **Cost.** An operator who skips step 2, or replaces the program between steps 1 and 5 on a restored folder, must delete the mark that the log names.
 
 **What remains.** An operator who restores an old backup, starts it without the flag and then adds the old order does just what a late operator does. Only the gateways' seals stop that.
+
+**Expected to fail.** `TestAnOldOrderThatIsGivenAgainSealsNoSecondLog` shows the second log that such steps seal.

@@ -13,3 +13,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestValidatorsThatAnOrderMovesGiveTheSharesThatTheyHad` fails without it.
 
 **What remains.** A moved validator writes its new share over the old one. If only just enough shards are left, that can take one before others have copied it.
+
+**Expected to fail.** `TestAnOrderThatMovesValidatorsWritesOverNoLastShard` shows blocks that are lost in that way.

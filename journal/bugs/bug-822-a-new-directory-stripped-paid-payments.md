@@ -14,3 +14,5 @@ Any other paid payment keeps its customer while its account is declared, whereve
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared`.
 
 **Cost.** Only a payment that the present directory finds misdirected costs more: one search for its end, and up to 255 keyed hashes for each tagger. Accepting a customer's payment costs one keyed hash.
+
+**Expected to fail.** `TestAHoldThatWasAcceptedInJSONKeepsItsCustomerOnceItsAccountIsNoLongerDeclared` shows a hold that was accepted in JSON, and loses its customer.

@@ -13,3 +13,5 @@ A hold is delivered before its answer, and with the same bytes ever after, so no
 An offset in `RjctTm` would keep the moment right, but the guide promises UTC.
 
 **Test.** The replacement of the tester's script checks that the reply and the statement give one day, and that the hold's date and time give its lapse.
+
+**Expected to fail.** `TestAHoldThatIsAcceptedBeforeMidnightIsDeliveredWithThatDay` shows that the delivered date is still not the day of settlement.

@@ -21,3 +21,5 @@ An old disk with an amendment that the order did not follow failed every audit t
 **Tests.** `TestWhatAnOrderGaveUpNeitherStopsNorMisleadsAnAudit` draws the lost blocks and amendments, the liars, the honest validators' silence, the anchor and the kind of audit. It failed without the fix, and so did `TestAFollowerGoesOnAfterAnOrderOrNamesIt` and `TestAnAuditOfAnOldDiskOrItsExportStopsAtTheOrder`.
 
 **Cost.** A follower that reaches no more than f validators reads only while their log moves. One whose clock is over 5 s wrong makes a survey every 5 s. Each block takes two more short locks.
+
+**Expected to fail.** `TestAnAuditOfOneOldDiskExportsNothingThatAnOrderGaveUp` shows an audit of one such validator that exports lost payments.

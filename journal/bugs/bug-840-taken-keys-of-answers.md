@@ -26,3 +26,5 @@ Gateways need not agree on them, since the log ends a hold once. The gateway's o
 **Tests.** `TestKeysThatACallerHasTakenBlockNoReturnAndNoAnswer` and `TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment`.
 
 **Cost.** None unless a key is taken, and then one slot's time.
+
+**Expected to fail.** The case `taken_before_the_loss` of `TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment` shows a payment that stays `PDNG`, since its mark was taken before the key was lost.

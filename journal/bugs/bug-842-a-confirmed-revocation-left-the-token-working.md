@@ -18,3 +18,5 @@ The command revokes every token that the file shows to have had the name, also a
 **Cost.** One more map access for each call of a limited token. A gateway of 5151f1b8 does not obey the second ID.
 
 **What is left.** An ID that is mistyped beside `processor` is confirmed, since no gateway can know what was meant. So is a repeat in a file that has no trace of the later token. The command then prints the IDs that it revokes.
+
+**Expected to fail.** `TestARevocationOfAMistypedIDIsNotConfirmedWhileTheTokenPays` shows a mistyped ID that is confirmed while the token pays.

@@ -25,3 +25,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **What remains.** If no disk has the descriptors, coding still ends at the hole. A liar can keep the fleet from agreeing on them, and can forge those at the hole's two ends.
 If the only holder of the blocks is away meanwhile, it keeps them unless the forger knew them too.
+
+**Expected to fail.** `TestCodingGoesOnAboveAStretchThatIsLostWithItsDescriptors` shows that coding ends at a hole whose descriptors no disk has.

@@ -13,3 +13,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock`.
 
 **Cost.** None.
+
+**Expected to fail.** The case `with_a_horizon` of `TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock` shows the statement that waits.

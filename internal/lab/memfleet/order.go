@@ -54,6 +54,12 @@ func (v *Validator) Give(order proof.Trust) {
 	v.order = &node.Order{Trust: order, Begun: setup.OrderMark(v.fleet.Dir.ValidatorConfig(v.ID), order.Roster.Hash)}
 }
 
+// DropOrder stops the validator, and takes --restart off its later starts.
+func (v *Validator) DropOrder() {
+	v.Stop()
+	v.order = nil
+}
+
 // Amendment returns one that all founding operators have approved. It follows those that earlier calls have returned.
 func (f *Fleet) Amendment(changes founding.Changes) *ledger.Amendment {
 	f.enacted = f.approved(cmp.Or(f.enacted, ledger.NewRoster(f.Genesis)), changes)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -103,4 +104,29 @@ func TestCheckpointsAndBookmarksHaveTheAccountsThatAnOrderLeftOut(t *testing.T) 
 			}
 		}
 	}
+}
+
+// The first order's whole log is lost, and the second is made from the same block.
+func TestAnOrderThatForgetsAnEarlierOneGivesNoAccountAway(t *testing.T) {
+	first := sealerOfFour(ledger.LatestProtocol)
+	first.Seal()
+	openAfterAnOrder := func(day int64) (opened ledger.Account) {
+		s := first.Backup(first.State.Height())
+		known := s.State.Books().Pending
+		a := *s.Network.Order(known, &s.State.Head().Header).Roster.Amendments[0]
+		a.LeftOut.Date, a.LeftOut.Accounts, a.Approvals = ledger.FirstOrderDate+day*24*3600, 15, nil
+		must(t, s.State.Obey(s.Network.Amended(known, a)))
+		s.Seal()
+		s.Seal(s.Writer(0).Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(uint64(day))})).Each(func(_ *ledger.Bundle, l *ledger.Logged) {
+			if l.Kind == ledger.Open && l.Outcome == ledger.Posted {
+				opened.Index = l.Opened
+			}
+		})
+		if opened.Index == 0 {
+			t.Fatal("no account is opened")
+		}
+		return opened
+	}
+	lost, later := openAfterAnOrder(1), openAfterAnOrder(30)
+	expected.Require(t, later != lost, "the lost log opened %v, and the new one opens %v for another customer", lost, later)
 }

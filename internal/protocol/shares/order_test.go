@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -218,4 +219,47 @@ func TestOnlySafeAndOldBlocksWhoseSharesAreHeldAreExpendable(t *testing.T) {
 	check(v[4].Time, 1, v[3].Last)
 	m.shares[1] = Share{}
 	check(v[4].Time, v[2].First(), v[3].Last)
+}
+
+// Every validator comes back from a backup, so no disk has the descriptors of the lost stretch.
+func TestCodingGoesOnAboveAStretchThatIsLostWithItsDescriptors(t *testing.T) {
+	f := newFleet(t, 4, 4)
+	lost := f.loseAStretch(rand.New(rand.NewPCG(0, 0)), f.members)
+	kept := f.State.Height()
+	f.restartLog()
+	f.run(50 * time.Second)
+	s := f.members[0].Status()
+	expected.Require(t, s.Dropped > kept, "the blocks %v are lost; of %d blocks, none from %d on is coded", lost, f.State.Height(), s.Next)
+}
+
+// Of those that stay, only as many have their shares as a volume needs.
+func TestAnOrderThatMovesValidatorsWritesOverNoLastShard(t *testing.T) {
+	var lost []int
+	for seed := range uint64(4) {
+		f := fleetOf(t, testnet.Shape{Committees: 4, Size: 4, Reserves: 16, EpochRounds: 10, Protocol: ledger.LatestProtocol})
+		f.run(20 * time.Second)
+		placed, kept := f.byPlace(), f.members[0].gone.Last
+		stay := placed[16:]
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(stay), func(i, j int) { stay[i], stay[j] = stay[j], stay[i] })
+		var disks []Disk
+		for i, m := range stay {
+			if disks = append(disks, m); i >= f.code.Needed {
+				clear(m.shares)
+			}
+		}
+		salvageable := func() (blocks int) {
+			salvage := f.code.NewSalvage(disks)
+			for height := range kept {
+				if b, err := salvage.Block(0, height+1); err == nil && b != nil {
+					blocks++
+				}
+			}
+			return blocks
+		}
+		before := salvageable()
+		f.restartLog(placed[:16]...)
+		f.run(15 * time.Second)
+		lost = append(lost, before-salvageable())
+	}
+	expected.Require(t, slices.Max(lost) <= 0, "in four runs, %v blocks that the disks had before the order are gone", lost)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -183,4 +184,28 @@ func TestAShortStallIsShownToAllOfALargeFleetOnlyIfOneHasRestarted(t *testing.T)
 			t.Errorf("%v later, %d validators have been shown the seal; restarted is %v", rest, count, restarted)
 		}
 	}
+}
+
+// The standby pays once and is stopped. The main gateway watches the log for minutes, and has nothing to pay.
+func TestAMainGatewayVouchesAgainOnceItsStandbyIsLongGone(t *testing.T) {
+	vouches := func(failsOver bool) bool {
+		w := newWorld(t, testnet.Shape{})
+		start := func() *user { return w.start(withIndex(&keptIndex{MemoryIndex: NewMemoryIndex(1)})) }
+		main := start()
+		main.commit(pay(1, 1))
+		if failsOver {
+			standby := start()
+			standby.commit(pay(2, 1))
+			standby.fatal = errors.New("stopped")
+		}
+		w.run(2 * time.Minute)
+		w.stalled = true
+		w.run(5 * time.Second)
+		word, _ := main.inquire(w.State.Height())
+		return word != nil && word.Time != 0
+	}
+	if !vouches(false) {
+		t.Fatal("it does not vouch even without a failover")
+	}
+	expected.Require(t, vouches(true), "after a blackout, the processor has no gateway that vouches for the log")
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
@@ -183,5 +184,22 @@ func TestAnAuditOfAnOldDiskOrItsExportStopsAtTheOrder(t *testing.T) {
 		if err := mustFail(t, o); !errors.Is(err, audit.ErrGivenUp) {
 			t.Error(err)
 		}
+	})
+}
+
+// The anchor lacks the order. The validator that is named has missed it, and the others are out of reach.
+func TestAnAuditOfOneOldDiskExportsNothingThatAnOrderGaveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := drawDisaster(0)
+		network := fleet(t, d.stands, honestly(d.lost, d.lost.Blocks), func(wire.Message) (wire.Message, time.Duration) { return nil, 0 })
+		o, exported := auditOf(d.stands, network.Sources(0)...), 0
+		o.Until = new(d.lost.State.Books().Position)
+		o.Entry = func(l *ledger.Logged) {
+			if l.Amount == lostAmount {
+				exported++
+			}
+		}
+		_, err := audit.Run(t.Context(), o)
+		expected.Require(t, exported == 0, "it exports %d lost payments, and ends with the error %v", exported, err)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -77,4 +78,22 @@ func TestValidatorsThatAnOrderRemovedDoNotRuleItOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Three validators of eight have missed an order, and the others are out of reach.
+func TestAConsoleThatHearsOnlyThoseThatMissedAnOrderDoesNotRuleItOut(t *testing.T) {
+	s := testnet.New(testnet.Shape{Committees: 1, Reserves: 4, BLS: true}).Sealer()
+	s.Seal()
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(s.Network.Trust(), s.Network.Auditor)
+		defer r.pool.Close()
+		r.send = func(_ wire.Message, to ...ledger.ValidatorID) {
+			if to[0] < 3 {
+				r.receive(to[0], &wire.Routes{})
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), lookupTimeout)
+		defer cancel()
+		expected.Require(t, r.pollOrders(ctx, s.Network.Roster) != nil, "it takes the word of 3 validators of 8 that there is no order")
+	})
 }

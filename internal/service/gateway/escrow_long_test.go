@@ -261,6 +261,10 @@ func TestAMarkThatIsTakenAfterItsKeyIsLostBlocksNoPayment(t *testing.T) {
 	hold := b.begin(t, b.payer, late)
 	resolve(t, b.payee, answerTo(hold, hold, "accept"))
 	want(t, "one whose mark was taken since", b.send(t, b.payer, late).statuses(), "ACSC")
+	t.Run("taken before the loss", func(t *testing.T) {
+		report, _ := b.exchange(t, b.payer, messages+"?wait=2s", []byte(early))
+		expected.Require(t, report.statuses() != "PDNG NARR", "a payment that was never made gets %s", report.statuses())
+	})
 }
 
 func TestASuspendedAuthorityHoldsUpNoBanksMessages(t *testing.T) {

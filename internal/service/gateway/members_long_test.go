@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -200,4 +201,22 @@ func TestAGatewayThatStartsBeforeItsProcessorJoinsRaisesNoAlarm(t *testing.T) {
 	n.enact(t, 0, "--add", filepath.Join(dir, "descriptor.json"))
 	awaitPath(t, callerOf(early), "/readyz")
 	want(t, "the participants", participants(t, callerOf(early), 0), "0 false <nil> <nil>, 1 false <nil> <nil>, 2 false <nil> <nil>")
+}
+
+func TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		file := fileWith(t, "bic,account\nHARBNL2A,0:90\n")
+		copying, err := os.OpenFile(file, os.O_WRONLY|os.O_APPEND, 0)
+		must(t, err)
+		defer copying.Close()
+		b := &banks{payer: n.Gateway(0, gateway.Config{DirectoryFile: file}).Caller}
+		rest := time.AfterFunc(time.Minute, func() { _, _ = copying.WriteString("QUAYIE2D,1:90\n") })
+		defer rest.Stop()
+		report, _ := b.exchange(t, b.payer, messages+"?wait=3s", []byte(pacs008(routedCredit(tag("UETR", uuid.NewString())))))
+		status := report.statuses()
+		if status != "PDNG" && status != "RJCT AC01" {
+			t.Fatalf("the payment gets %s", status)
+		}
+		expected.Require(t, status == "PDNG", "a payment to the bank in the other half gets %s", status)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
@@ -149,5 +150,20 @@ func TestGatewaysInOneStallTakeLittleOfTheKeptRoom(t *testing.T) {
 		if room, err := thief.RoomToRevoke(t.Context()); err != nil || room > kept || room < kept-16*gateways {
 			t.Errorf("the list has room for %d: %v", room, err)
 		}
+	})
+}
+
+func TestARevocationOfAMistypedIDIsNotConfirmedWhileTheTokenPays(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		token, id, _ := n.grant(t, "shop", tokens.Pay)
+		g := n.ready(t, 0, gateway.Config{})
+		id[0] ^= 1
+		revoked, refusal := revokeStranger(t, g.Caller, id, "1m")
+		results, err := spendAt(t, g, token)
+		if err != nil && !isUnauthenticated(err) {
+			t.Fatal(err)
+		}
+		pays := err == nil && results[0].Posted()
+		expected.Require(t, refusal != nil || !pays, "it is confirmed at position %d, and that the token then pays is %t", revoked.Position, pays)
 	})
 }

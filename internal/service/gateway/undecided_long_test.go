@@ -188,3 +188,41 @@ func TestAFetchByPositionGivesAHoldThatIsAcceptedLate(t *testing.T) {
 		expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
 	})
 }
+
+func TestAHoldThatWasAcceptedInJSONKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t, "--accounts=400", "--directory", fileWith(t, "bic,account\nHARBNL2A,0:90\nQUAYIE2D,1:90\n")), uuid.NewString()
+	hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uetr))))
+	want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
+	before := b.receive(t, b.payee, hold-1, uetr).all("IBAN")
+	want(t, "whether the customer is named at first", strings.Contains(before, payeesIBAN), true)
+	g := b.Gateways[1]
+	g.Command = slices.DeleteFunc(slices.Clone(g.Command), func(word string) bool { return strings.HasPrefix(word, "--settlement-account") })
+	moved := callerOf(b.another(t, &g, "--standby", "--directory", fileWith(t, "bic,account\nQUAYIE2D,1:91\n")))
+	awaitPath(t, moved, "/readyz")
+	after := b.receive(t, moved, hold-1, uetr).all("IBAN")
+	expected.Require(t, after == before, "it named %s, and now names %s", before, after)
+}
+
+func TestAHoldThatIsAcceptedBeforeMidnightIsDeliveredWithThatDay(t *testing.T) {
+	simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+		midnight := time.Now().Truncate(24 * time.Hour).Add(48 * time.Hour)
+		for _, v := range n.Validators {
+			v.Stop()
+		}
+		time.Sleep(time.Until(midnight) - time.Minute)
+		for _, v := range n.Validators {
+			v.Start()
+		}
+		b, uetr := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, uuid.NewString()
+		time.Sleep(time.Until(midnight) - 14*time.Second)
+		hold := b.begin(t, b.payer, pacs008(credit(1, tag("UETR", uetr), "1", "")))
+		told := b.receive(t, b.payee, hold-1, uetr).all("IntrBkSttlmDt")
+		reply := b.send(t, b.payee, pacs002(uetr, "ACSP", ""))
+		settled := midnight.UTC().Add(-time.Second).Format(time.DateOnly)
+		if reply.statuses() != "ACSC" || !time.Now().Before(midnight) {
+			t.Fatalf("at %v the acceptance gets %s", time.Now(), reply.statuses())
+		}
+		expected.Require(t, told == settled, "it settled on %s, and was delivered with %s", settled, told)
+	})
+}

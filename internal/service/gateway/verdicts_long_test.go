@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -328,5 +329,16 @@ func TestAPaymentThatIsPassedOnIsNotTakenForTheOneThatCame(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The onward payment has the UETR and the MsgId that the first came with, and has been lost on its way to the gateway.
+func TestAnOnwardPaymentThatIsNotLoggedIsNotCalledSettled(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}
+		uetr, came := b.settle(t, 1, "1")
+		group := tag("OrgnlGrpInf", tag("OrgnlMsgId", fmt.Sprint("TIDEWATER-", came))+tag("OrgnlMsgNmId", "pacs.008.001.08"))
+		status := b.send(t, b.payee, pacs028(t, group+tag("OrgnlUETR", uetr))).statuses()
+		expected.Require(t, status != "ACSC", "an inquiry about it gets %s", status)
 	})
 }

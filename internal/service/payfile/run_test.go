@@ -180,10 +180,12 @@ func table(t *testing.T, rows int) *payfile.File {
 	return file
 }
 
-func routedPayroll(t *testing.T, rows int) *payfile.File {
-	text := fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn><GrpHdr><MsgId>M</MsgId>
+func routedPayroll(t *testing.T, rows int) *payfile.File { return routedPayrollNamed(t, rows, "M") }
+
+func routedPayrollNamed(t *testing.T, rows int, id string) *payfile.File {
+	text := fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn><GrpHdr><MsgId>%s</MsgId>
 		<CreDtTm>1999-03-02T08:00:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs><InitgPty><Nm>Ada</Nm></InitgPty></GrpHdr><PmtInf><PmtInfId>1</PmtInfId><PmtMtd>TRF</PmtMtd>
-		<ReqdExctnDt><Dt>1999-03-02</Dt></ReqdExctnDt><Dbtr><Nm>Ada</Nm></Dbtr><DbtrAcct><Id><Othr><Id>0:85</Id></Othr></Id></DbtrAcct><DbtrAgt><FinInstnId/></DbtrAgt>`, rows)
+		<ReqdExctnDt><Dt>1999-03-02</Dt></ReqdExctnDt><Dbtr><Nm>Ada</Nm></Dbtr><DbtrAcct><Id><Othr><Id>0:85</Id></Othr></Id></DbtrAcct><DbtrAgt><FinInstnId/></DbtrAgt>`, id, rows)
 	for i := range rows {
 		text = fmt.Appendf(text, `<CdtTrfTxInf><PmtId><EndToEndId>Salary %d</EndToEndId></PmtId><Amt><InstdAmt Ccy="EUR">1</InstdAmt></Amt><CdtrAgt><FinInstnId>
 			<BICFI>QUAYIE2D</BICFI></FinInstnId></CdtrAgt><CdtrAcct><Id><IBAN>IE29AIBK93115212345678</IBAN></Id></CdtrAcct></CdtTrfTxInf>`, i)

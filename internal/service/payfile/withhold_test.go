@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -153,7 +154,9 @@ func afterAnOrder(t *testing.T, read func(*testing.T, int) *payfile.File, change
 	for i, outcome := range []string{"posted", "insufficient_funds", "posted"} {
 		earlier.Rows[i].Status, earlier.Rows[i].Position, earlier.Rows[i].Outcome = api.Committed, uint64(1+i), outcome
 	}
-	must(t, os.WriteFile(name, []byte(change(g, file, string(earlier.Results()))), 0o600))
+	if results := change(g, file, string(earlier.Results())); results != "" {
+		must(t, os.WriteFile(name, []byte(results), 0o600))
+	}
 	file.Earlier = []string{name}
 	return file, g, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute)
 }
@@ -191,4 +194,26 @@ func TestNoEditHidesThatARowWasTurnedDown(t *testing.T) {
 			t.Errorf("after the edit %q, the log has %v: %v", edit, g.log, err)
 		}
 	}
+}
+
+func TestARowThatWasTurnedDownIsNotPaidOnceTheResultsAreGone(t *testing.T) {
+	file, g, err := afterAnOrder(t, table, func(*forgetful, *payfile.File, string) string { return "" })
+	_, paid := g.log[1]
+	expected.Require(t, !paid, "the row ends as %s %s, and the run with the error %v", file.Rows[1].Status, file.Rows[1].Outcome, err)
+}
+
+// A later pain.001 has the accounts, amounts and EndToEndIds of the one that was turned down, under another MsgId.
+func TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		month := 0
+		monthly := func(t *testing.T, rows int) *payfile.File {
+			month++
+			return routedPayrollNamed(t, rows, fmt.Sprint("M", month))
+		}
+		file, _, err := afterAnOrder(t, monthly, func(_ *forgetful, _ *payfile.File, results string) string { return results })
+		if must(t, err); !file.Rows[0].Posted() {
+			t.Fatalf("the first row is %+v", file.Rows[0])
+		}
+		expected.Require(t, file.Rows[1].Posted(), "the row is %s", file.Rows[1].Status)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
@@ -186,5 +187,81 @@ func TestAGuardThatCannotBeReadCostsTheVotesOnlyMeanwhile(t *testing.T) {
 			d.must(errors.Join(os.Remove(path), os.Rename(path+"~", path)))
 		}
 		d.trade(1)
+	})
+}
+
+// After an order, every machine is lost. The backups are from before it, and are started without the flag and then with it.
+func TestAnOldOrderThatIsGivenAgainSealsNoSecondLog(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		d.trade(2)
+		for _, v := range d.Validators {
+			v.MarkRestored()
+		}
+		start(d.Validators)
+		d.awaitLevel(d.Validators)
+		order := d.Order(d.Validators[0], founding.Changes{})
+		var backups []string
+		for _, v := range d.Validators {
+			backups = append(backups, v.BackUp())
+			v.Start()
+		}
+		d.begin(d.Validators, order)
+		d.trade(2)
+		for i, v := range d.Validators {
+			v.DropOrder()
+			v.LoseMachine()
+			v.Restore(backups[i])
+			v.MarkRestored()
+		}
+		start(d.Validators)
+		d.awaitLevel(d.Validators)
+		if s := status(d.Validators[0]); s.Height != order.Since.Height {
+			d.t.Fatalf("without the flag it has %+v", s)
+		}
+		for _, v := range d.Validators {
+			v.Give(order)
+			v.Start()
+		}
+		time.Sleep(30 * time.Second)
+		height := status(d.Validators[0]).Height
+		expected.Require(d.t, height <= order.Since.Height, "a second log, without two confirmed openings, runs from height %d to %d", order.Since.Height, height)
+	})
+}
+
+// Validator 0 is the only archive. The others are set back and seal a second log, and an order keeps that one.
+func TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		archive, others := d.Validators[0], d.Validators[1:]
+		for _, v := range others {
+			v.Stop()
+			v.Settings = []string{"retention.archives=0", "retention.copies=1", "retention.accept_risk_of_loss=true", "retention.keep=1s", "segment_kib=16"}
+			v.Start()
+		}
+		d.trade(3)
+		time.Sleep(30 * time.Second)
+		var snapshots []func()
+		for _, v := range others {
+			snapshots = append(snapshots, v.Snapshot())
+		}
+		time.Sleep(3 * time.Second)
+		d.awaitComplete(validators{archive})
+		d.Audit(audit.Options{})
+		stop(d.Validators)
+		for _, setBack := range snapshots {
+			setBack()
+		}
+		start(others)
+		time.Sleep(20 * time.Second)
+		for _, v := range others {
+			v.MarkRestored()
+		}
+		start(others)
+		d.awaitLevel(others)
+		d.begin(others, d.Order(others[0], founding.Changes{}))
+		archive.Start()
+		d.await(validators{archive}, "vote", func(s node.Status) bool { return s.Voting })
+		time.Sleep(time.Minute)
+		s := status(archive)
+		expected.Require(d.t, s.Complete, "a minute after it has rejoined, it lacks %d blocks that the others have pruned", s.MissingBlocks)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -143,6 +144,17 @@ func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	if _, err := g.Place(ctx, Period{Before: g.History.Cursor().Time}, call.Floor{}); err != nil {
-		t.Errorf("the period got %v", err)
+		t.Fatalf("the period got %v", err)
 	}
+	t.Run("with a horizon", func(t *testing.T) {
+		period, err := g.Place(t.Context(), Period{Account: ledger.Account{Index: 1}, Before: g.History.Cursor().Time}, call.Floor{})
+		if _, without := g.Page(t.Context(), period, 10); err != nil || without != nil {
+			t.Fatal(err, without)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		g.Horizon = time.Hour
+		_, err = g.Page(ctx, period, 10)
+		expected.Require(t, err == nil, "the statement gets %v", err)
+	})
 }
