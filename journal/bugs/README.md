@@ -501,3 +501,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1141: an inquiry gave AM04 for a rejected UETR beside a paid TxId](bug-1141-an-inquiry-hid-a-paid-txid.md)
 - [1142: a directory behind a new link passed for one that was written in place](bug-1142-a-new-link-passed-for-a-copied-directory.md)
 - [1140: a resumed audit wrote a restarted log over the lost blocks of its export](bug-1140-resumed-audit-writes-over-lost-blocks.md)
+- [1160: an inquiry gave a paid payment the rejection of a later one](bug-1160-an-inquiry-rejected-a-paid-payment.md)
+- [1161: a half-written directory was taken up behind a link](bug-1161-half-a-directory-behind-a-link.md)
+- [1162: a fresh audit deleted the only copy of blocks that an order gave up](bug-1162-a-fresh-audit-deleted-lost-blocks.md)

@@ -11,6 +11,6 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Fix.** With less room than five tomes, the pass waits at each tome's end for its binding, and a tome that is mostly replaced is deleted first. No repair begins in the last 32nd of a disk.
 A binding now leaves half a tome free, and not a whole one: on real disks, files that are rounded up and the live blocks took enough of the two tomes that it never began.
 
-**Test.** `TestAValidatorThatIsMovedStaysWithinItsDisk` fails without it. TestABindingLeavesHalfOfTheRoom is now named `TestABindingLeavesRoomForTheWriteAheadLog`, with the same cases and limits.
+**Test.** `TestAValidatorThatIsMovedStaysWithinItsDisk` fails without it. TestABindingLeavesHalfOfTheRoom is now named `TestABindingLeavesRoomForTheWriteAheadLog`, with the same cases and limits, and a third that leaves less than half of the room, and half a tome.
 
-**Cost.** On a tight disk, a move takes the repair's time and the binding's, one after the other.
+**Cost.** On a tight disk, a move takes the repair's time and the binding's, one after the other. The write-ahead log has half as much room to spare during a binding.

@@ -19,3 +19,5 @@ A network that is founded under protocol 7 has a shard for every four validators
 **Cost.** That start goes by old claims. The fleet may have lost shares since, but the only other remedy was an empty folder.
 
 **What remains.** Genesis fixes the code, and an older network truly needs those claims, so the guide now gives its numbers. Pruning on archives' word still needs a running validator.
+
+**Read by a model that tested the fix.** `node import` and `node mark-restored` dropped blocks too, in the very disaster that makes old claims false. Only a start does so now. A restored backup that is started on a nearly full disk still goes by its old claims.

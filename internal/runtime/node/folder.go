@@ -32,9 +32,6 @@ import (
 // A file that cannot be read may be whole, so it costs the votes only for as long as that lasts.
 func (n *node) openFolder(options store.Options, doubt string) (state *chain.State, err error) {
 	options.Log, options.Owner, options.SegmentBytes = n.log, &n.setup.ID, int64(n.setup.SegmentKiB)<<10
-	if retention := n.setup.Retention; !retention.Whole && !n.mayBeArchive() {
-		options.KeepsWhole = retention.KeepsWhole()
-	}
 	if n.store, err = store.Open(n.setup.DataDir, options); err != nil {
 		return nil, adviseOnReading(err)
 	}

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -10,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
@@ -97,9 +100,49 @@ func copyOver(to, from string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-// settleEarlier drops the copies after a success, unless a follower was ended before it had come as far. After a failure it puts
-// back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
-func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures error) {
+// otherLogs returns the copies of the raw log, with their seals, that begin as it does and then part from it.
+// A restart order has given up their later blocks, so nobody else need have those.
+func (f Files) otherLogs() (copies []string) {
+	if !slices.Contains(f.copied(), f.Raw) {
+		return nil
+	}
+	for n := 1; n <= maxCopies; n++ {
+		if earlier := numbered(f.Raw, n); parts(earlier, f.Raw) {
+			copies = append(copies, earlier, numbered(SealsOf(f.Raw), n))
+		}
+	}
+	return copies
+}
+
+// parts reports whether a copy has a raw log's first record and, before either ends, another. One that cannot be read may have.
+func parts(earlier, raw string) bool {
+	var logs [2]io.Reader
+	for i, path := range []string{earlier, raw} {
+		file, err := os.Open(path)
+		if err != nil {
+			return i > 0 || !errors.Is(err, os.ErrNotExist)
+		}
+		defer file.Close()
+		logs[i] = bufio.NewReader(file)
+	}
+	for first := true; ; first = false {
+		was, err1 := readRecord(logs[0])
+		is, err2 := readRecord(logs[1])
+		if err := cmp.Or(err1, err2); err != nil {
+			return !errors.Is(err, io.EOF) && !errors.Is(err, canon.ErrMalformed)
+		} else if !bytes.Equal(was, is) {
+			return !first
+		}
+	}
+}
+
+// settleEarlier drops the copies after a success, unless they are of another log, or a follower was ended before it had come as far.
+// After a failure it puts back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
+func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (warnings []string, failures error) {
+	var others []string
+	if succeeded {
+		others = o.Files.otherLogs()
+	}
 	for _, path := range o.Files.copied() {
 		for n := 1; n <= maxCopies; n++ {
 			earlier := numbered(path, n)
@@ -113,6 +156,9 @@ func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures e
 				err = copyOver(path, earlier)
 			case !succeeded:
 				err = fmt.Errorf("the earlier export is kept in %s", earlier)
+			case slices.Contains(others, earlier):
+				warnings = append(warnings, earlier+" is kept, since it has other blocks than the log, as after a restart order")
+				continue
 			case o.Follow && shorter:
 				continue
 			}
@@ -122,5 +168,5 @@ func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (failures e
 			failures = errors.Join(failures, err)
 		}
 	}
-	return failures
+	return warnings, failures
 }

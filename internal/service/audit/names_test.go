@@ -226,7 +226,9 @@ func TestAPipeHasNoCopyToDelete(t *testing.T) {
 	t.Chdir(t.TempDir())
 	write(t, "y.before-audit", "the input")
 	o := Options{Files: Files{History: "y"}}
-	if err := errors.Join(syscall.Mkfifo("y", 0o600), o.settleEarlier(true, nil)); err != nil {
+	made := syscall.Mkfifo("y", 0o600)
+	_, settling := o.settleEarlier(true, nil)
+	if err := errors.Join(made, settling); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat("y.before-audit"); err != nil {

@@ -157,3 +157,34 @@ func TestAResumedAuditWritesOverNoBlockOfAnotherLog(t *testing.T) {
 		})
 	}
 }
+
+// An audit that is killed before its first save leaves an export and no state. Only a copy of another log is kept.
+func TestAFreshAuditKeepsTheBlocksThatAnOrderGaveUp(t *testing.T) {
+	s := history(testnet.Shape{}, 20)
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, o := rand.New(rand.NewPCG(seed, 0)), options(s)
+			serve := func(blocks []*proof.Block) Options { o.Sources = []Source{memory{"memory", blocks}}; return o }
+			o.Files = filesIn(t.TempDir())
+			kept, copied := 1+random.IntN(18), earlierOf(o.Files.Raw)
+			run(t, serve(s.Blocks[:kept+1]))
+			run(t, serve(s.Blocks[:kept]))
+			run(t, serve(s.Blocks))
+			if _, err := os.Stat(copied); err == nil {
+				t.Error("a copy of the same log is kept")
+			}
+			raw, seals := read(t, o.Files.Raw), read(t, SealsOf(o.Files.Raw))
+			restarted, _ := s.Restarted(uint64(kept))
+			for range 1 + random.IntN(30) {
+				restarted.Seal()
+			}
+			for range 1 + random.IntN(2) {
+				report := run(t, serve(restarted.Blocks))
+				if !strings.Contains(fmt.Sprint(report.Warnings), copied) || read(t, copied) != raw || read(t, earlierOf(SealsOf(o.Files.Raw))) != seals {
+					t.Errorf("the copy has changed, or the warnings %q do not name it", report.Warnings)
+				}
+			}
+		})
+	}
+}

@@ -46,6 +46,21 @@ func TestTheRetryOfAMemoOutlivesALostKeyAtAProcessorThatSendsNoMessage(t *testin
 	})
 }
 
+// The tagger never comes back, so the TxId can be used again, and its second use is rejected.
+func TestALaterRejectionOfAForgottenTxIdIsNotThatOfItsPayment(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t, "--epoch=3s"), uuid.NewString()
+	position := b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "A")+tag("UETR", uetr), "1", "")))
+	resolve(t, b.payee, answerTo(position, position, "accept"))
+	b.Kill(&b.Authority.Process)
+	b.Gateways[0].Command = append(b.Gateways[0].Command, "--forget-lost-identifiers")
+	b.loseAll(t)
+	second := pacs008(credit(2, tag("TxId", "A")+tag("UETR", uuid.NewString()), "5000000", ""))
+	want(t, "another payment under its TxId", b.send(t, b.payer, second).statuses(), "RJCT AM04")
+	want(t, "an inquiry by both identifiers", b.send(t, b.payer, pacs028(t, tag("OrgnlTxId", "A")+tag("OrgnlUETR", uetr))).statuses(), "PDNG NARR")
+	want(t, "one by the UETR", b.send(t, b.payer, pacs028(t, tag("OrgnlUETR", uetr))).statuses(), "ACSC")
+}
+
 func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t, "--epoch=3s")

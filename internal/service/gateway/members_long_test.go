@@ -150,6 +150,10 @@ func TestADirectoryThatIsHalfWrittenIsNotTakenUp(t *testing.T) {
 		routes()
 		must(t, os.Rename(fileWith(t, shorter), target))
 		want(t, "the banks of a file that is renamed behind a new link", routes(), "[{HARBNL2A 0:90 false}]")
+		must(t, os.Rename(fileWith(t, whole), target))
+		routes()
+		must(t, errors.Join(os.Remove(target), os.WriteFile(target, []byte(shorter), 0o600)))
+		want(t, "the banks, when half of a new file is behind the link", routes(), "[{HARBNL2A 0:90 false} {QUAYIE2D 1:90 false}]")
 	})
 }
 

@@ -18,7 +18,8 @@ func (x *exchange) inquire(ctx context.Context) error {
 		o := &x.transactions[i].Original
 		payment, err := x.findEither(overtime, o)
 		fits := payment != nil && (isRejected(o, payment) || o.FitsLog(payment) && o.FitsDetails(payment)) && o.Agrees(payment)
-		if err == nil && (!fits || isRejected(o, payment)) {
+		mayFit := x.hasLostDetails(payment) && !hasFailed(o, payment) // and its TxId may have been used again since
+		if err == nil && (fits && isRejected(o, payment) || !fits && !mayFit) {
 			if x.statuses[i], err = x.rejectionOfEither(overtime, o); x.statuses[i].Final() {
 				return
 			}
