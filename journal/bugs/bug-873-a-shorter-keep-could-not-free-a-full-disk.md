@@ -21,3 +21,5 @@ A network that is founded under protocol 7 has a shard for every four validators
 **What remains.** Genesis fixes the code, and an older network truly needs those claims, so the guide now gives its numbers. Pruning on archives' word still needs a running validator.
 
 **Read by a model that tested the fix.** `node import` and `node mark-restored` dropped blocks too, in the very disaster that makes old claims false. Only a start does so now. A restored backup that is started on a nearly full disk still goes by its old claims.
+
+**Expected to fail.** `TestArchivesFreeAFullDisk` shows a validator that names archives on a full disk, and exits.

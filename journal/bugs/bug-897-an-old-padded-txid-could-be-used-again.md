@@ -15,3 +15,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Test.** `TestWhatAnOlderReleasePaidWithPaddedIdentifiersIsNotPaidWithOtherSpace` has new cases.
 
 **Cost.** On a network that began before protocol 5, a payment with a UETR and a `TxId` costs one more look-up, and the first after a start waits for the index.
+
+**Expected to fail.** `TestAPaddedTxIDInPrunedBlocksIsNotUsedAgain` shows that the index lets such a `TxId` through once the old blocks are pruned. The older file has no test.
