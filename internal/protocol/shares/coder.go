@@ -131,7 +131,7 @@ func (c *coder) beginDraft(now time.Time) {
 		d.took = min(d.took, c.period/16)
 	}
 	c.drafts, c.filling, c.data, c.spare = append(c.drafts, d), nil, c.spare[:0], nil
-	c.begin(d, d.tally == nil || c.vouchers.drawn(now, d.tally))
+	c.begin(d, d.tally == nil || c.vouchers.drawn(d.tally))
 }
 
 // begin works on a draft. Its one shard takes few steps, which are as far apart as the stripes of all.
@@ -159,7 +159,6 @@ func (c *coder) encode(now time.Time) bool {
 	if c.encoding == nil && c.overdue(now) {
 		d := c.drafts[0]
 		d.encoding, d.repacked, c.spare = encoding{volume: d.volume, data: c.spare[:0], share: Share{Index: d.share.Index}}, 0, nil
-		c.vouchers.widen(now)
 		c.begin(d, true)
 	}
 	d := c.encoding
@@ -185,6 +184,7 @@ func (c *coder) encode(now time.Time) bool {
 			c.vouchers.vouch(d.tally, d.volume.Hashes)
 		} else if d.tally != nil {
 			d.tally.own = HashShard(d.share.Data)
+			c.vouchers.allowTime(now, d.tally) // it could not ask before
 		}
 	}
 	return true

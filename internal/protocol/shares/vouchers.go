@@ -16,8 +16,6 @@ const (
 	leastVouched, voucherWorth = 2 << 20, 32 << 10
 	// A volume is vouched for until it is lateBeats old, and its tally is kept for a beat longer.
 	lateBeats = 2
-	// wideBeats is for how long a validator codes every volume, once a panel has fallen short.
-	wideBeats = 5
 	// pullsInBeat is how often vouchers are asked for, while any are lacking. Among 960, one reaches all in about a dozen turns.
 	pullsInBeat = 160
 	// So many tallies are kept, and so many questions may be unanswered.
@@ -31,8 +29,8 @@ const (
 // neighbours for those vouchers. Nothing depends on their coming: a validator that has waited in vain codes the volume itself.
 type vouching struct {
 	*env
-	tallies   []*tally // oldest first
-	wideUntil time.Time
+	tallies []*tally // oldest first
+	turnout turnout
 
 	nextAsk   time.Time
 	questions []question // the last few, which may be answered
@@ -54,8 +52,12 @@ type tally struct {
 	lot    canon.Hash
 	coders []ledger.ValidatorID // by seat
 	panel  panel
+	ended  int64 // the time of the volume's last block
 	opened time.Time
 	until  time.Time // it is asked for
+	seats  int       // that code it at once, as this validator reckons
+
+	reviewed bool // the turnout has all its vouchers
 
 	index int        // of this validator's shard
 	own   canon.Hash // of that, or zero while it is being worked out
@@ -95,10 +97,12 @@ func (o *vouching) open(now time.Time, v *Volume, end canon.Hash) *tally {
 		return nil
 	}
 	t := &tally{
-		lot: canon.Sum("coders", o.fleet[:], end[:], canon.Encode(v)), opened: now, until: now.Add(o.period / 4),
+		lot: canon.Sum("coders", o.fleet[:], end[:], canon.Encode(v)), ended: v.Time, opened: now, until: now.Add(o.period / 4),
 		panel: panel, index: o.indexOf(v.Number), given: map[ledger.ValidatorID]int{},
 	}
+	o.turnout.review(now, o.tallies)
 	t.coders = Coders(t.lot, o.places)
+	t.seats = o.turnout.seats(t)
 	o.tallies = slices.DeleteFunc(o.tallies[max(0, len(o.tallies)+1-maxKeptTallies):], func(old *tally) bool {
 		return old.lot == t.lot || now.Sub(old.opened) > (lateBeats+1)*o.period
 	})
@@ -112,16 +116,28 @@ func (o *vouching) forget() {
 		t.begin(nil, canon.Hash{})
 		t.until = time.Time{}
 	}
-	o.tallies, o.questions, o.hearsay = nil, nil, nil
+	o.tallies, o.questions, o.hearsay, o.turnout = nil, nil, nil, turnout{}
 }
 
 // drawn reports whether it is this validator's turn to code a volume.
-func (o *vouching) drawn(now time.Time, t *tally) bool {
-	seat := slices.Index(t.coders, o.Self)
-	return seat >= 0 && (seat < t.panel.seats || now.Before(o.wideUntil))
+func (o *vouching) drawn(t *tally) bool { return slices.Contains(t.coders[:t.seats], o.Self) }
+
+// awaitRest is for a log that falters. Panels then rest too, and do not fall short by that.
+func (o *vouching) awaitRest(now time.Time) {
+	for _, t := range slices.Backward(o.tallies) {
+		if !o.mayWait(t.ended) {
+			return
+		}
+		o.allowTime(now, t)
+	}
 }
 
-func (o *vouching) widen(now time.Time) { o.wideUntil = now.Add(wideBeats * o.period) }
+// allowTime leaves enough for a panel to code a volume, and for its vouchers to spread.
+func (o *vouching) allowTime(now time.Time, t *tally) {
+	if least := now.Add(o.period / 6); !t.until.IsZero() && t.until.Before(least) {
+		t.until = least
+	}
+}
 
 // vouch takes the hashes that this validator has worked out itself, and signs them if it has a seat.
 func (o *vouching) vouch(t *tally, hashes []canon.Hash) {
