@@ -18,20 +18,6 @@ const heap = 256
 // turnEntries are a few milliseconds' work. A longer turn of the loop would have its bundles leave too late for the slots that it books.
 const turnEntries = 8192
 
-// MaxPending suits a log that answers in well under a second. A slow one would take minutes over so many, and whatever was
-// accepted next would wait behind them all. So while an entry has waited for longer than lateAfter, a submission is accepted
-// only if less than a part of MaxPending is pending, or its own Backlog is quiet. That part is never small, so a few entries that
-// are stuck shut nobody out. A Backlog that stays quiet goes ahead of the others.
-const (
-	lateAfter                = 2 * time.Second
-	latePart, leastWhileLate = 8, 1 << 16
-	quietBacklog             = 256
-)
-
-// MaxPending also suits entries of a few dozen bytes. So memos and profiles are accepted only while less than maxBulk of them are
-// pending, and less than half of that in their Backlog. Each Backlog can have leastBulk whatever the others have.
-const maxBulk, leastBulk = 32 << 20, 512 << 10
-
 func bulkOf(entries []ledger.Entry) (bytes int64) {
 	for i := range entries {
 		bytes += int64(len(entries[i].Memo) + len(entries[i].Body))
@@ -71,6 +57,7 @@ type inbox struct {
 	bulk   atomic.Int64 // of all backlogs
 
 	mu       sync.Mutex
+	room     room
 	pending  int       // entries that are accepted and unanswered
 	oldest   time.Time // when the first of those was accepted; never later than that
 	answered uint64    // entries, ever
@@ -105,22 +92,42 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 	return nil
 }
 
-// putLater accepts entries now, and puts them in the mail once prepare has finished them. If it fails, it must have them answered.
-func (b *inbox) putLater(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), prepare func() bool) error {
+// putPrepared accepts entries, and puts them in the mail once they have been finished, so that a refusal costs none of that work.
+// AtOnce may finish them. Otherwise later must, on a goroutine of its own, or else have them answered.
+func (b *inbox) putPrepared(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), atOnce, later func() bool) error {
 	s := submission{count: len(entries), bulk: bulkOf(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err := b.accept(&s); err != nil {
+	err := b.accept(&s)
+	if err == nil {
+		b.asides.Add(1)
+	}
+	b.mu.Unlock()
+	if err != nil {
 		return err
 	}
+	defer b.asides.Done()
+	add := func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.add(s, entries)
+	}
+	if atOnce() {
+		add()
+		return nil
+	}
 	b.asides.Go(func() {
-		if prepare() {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.add(s, entries)
+		if later() {
+			add()
 		}
 	})
 	return nil
+}
+
+// follow sets what the bounds follow.
+func (b *inbox) follow(r room) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.room = r
 }
 
 // accept counts entries as pending, if there is room. Like add, it needs mu.
@@ -130,9 +137,9 @@ func (b *inbox) accept(s *submission) error {
 		return ErrClosed
 	case b.pending+s.count > b.most:
 		return ErrOverloaded
-	case s.bulk > 0 && s.of.bulk.Load()+s.bulk > leastBulk && (b.bulk.Load() >= maxBulk || s.of.bulk.Load() >= maxBulk/2):
+	case s.bulk > 0 && s.of.bulk.Load()+s.bulk > leastBulk && (b.bulk.Load() >= 2*b.room.bulk() || s.of.bulk.Load() >= b.room.bulk()):
 		return ErrOverloaded
-	case s.of.entries.Load() >= quietBacklog && b.pending >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > lateAfter:
+	case s.of.entries.Load() >= quietBacklog && b.pending >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > b.room.patience():
 		return ErrOverloaded
 	case b.pending == 0:
 		b.oldest = s.at

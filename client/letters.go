@@ -27,6 +27,9 @@ const (
 	comparePatience = 2 * time.Minute
 )
 
+// blankMemo stands in for a memo that has not been encrypted yet. The whole of it is too long for an entry.
+var blankMemo = ledger.Memo(make([]byte, ledger.MaxMemo+MemoOverhead))
+
 // letters is one submission with memos.
 type letters struct {
 	*Client
@@ -47,20 +50,20 @@ func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer fun
 	if _, err := c.OwnMemoKeys(); err != nil {
 		return err
 	}
-	s := &letters{Client: c, given: slices.Clone(entries), answer: answer, left: len(entries)}
+	s := &letters{Client: c, answer: answer, left: len(entries)}
 	sent := slices.Clone(entries)
 	for i := range sent {
 		if sent[i].Body = bytes.Clone(sent[i].Body); hasText(&sent[i]) {
-			sent[i].Memo = ledger.Memo(make([]byte, len(sent[i].Memo)+MemoOverhead))
+			sent[i].Memo = blankMemo[:min(len(sent[i].Memo)+MemoOverhead, len(blankMemo))]
 		}
 	}
 	if err := writer.CheckEntries(c.options.Processor, sent); err != nil {
 		return fmt.Errorf("%w, counting the %d that encryption adds to each", err, MemoOverhead)
 	}
-	if s.encryptAll(atOnce(), sent) == nil {
-		return c.inbox.put(c.clock.now(), of, sent, s.hear)
-	}
-	return c.inbox.putLater(c.clock.now(), of, sent, s.hear, func() bool { return s.encryptLater(sent) })
+	return c.inbox.putPrepared(c.clock.now(), of, sent, s.hear, func() bool {
+		s.given = slices.Clone(entries)
+		return s.encryptAll(atOnce(), sent) == nil
+	}, func() bool { return s.encryptLater(sent) })
 }
 
 // atOnce returns a context under which a read gives only what is at hand.

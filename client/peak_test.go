@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -53,6 +52,7 @@ func TestAClientTakesItsPeakOfInstantPaymentsAcrossRegions(t *testing.T) {
 	if count := accepted(1); count < unanswered {
 		t.Fatalf("only %d are accepted even with the shortest memos", count)
 	}
-	count := accepted(350)
-	expected.Require(t, count >= unanswered, "%d of %d are accepted", count, unanswered)
+	if count := accepted(350); count < unanswered {
+		t.Errorf("%d of %d are accepted", count, unanswered)
+	}
 }

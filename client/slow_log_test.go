@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -17,6 +16,7 @@ func TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad(t *testing.T) {
 		t.Run(wait.String(), func(t *testing.T) {
 			l := &loop{Client: new(Client), open: map[uint64]*submission{}}
 			l.inbox.most = 1 << 20
+			l.inbox.follow(room{transit: wait}) // as the writer has measured it
 			now, entries, answers := time.Unix(1000, 0), make([]ledger.Entry, each), make([]writer.Answer, each)
 			answered := uint64(0)
 			for range steps {
@@ -35,7 +35,9 @@ func TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad(t *testing.T) {
 					l.open[l.submitted] = &s
 				}
 			}
-			expected.Require(t, l.submitted == steps, "it accepts %d%% of 100,000 entries a second", 100*l.submitted/steps)
+			if l.submitted != steps {
+				t.Errorf("it accepts %d%% of 100,000 entries a second", 100*l.submitted/steps)
+			}
 		})
 	}
 }

@@ -59,7 +59,7 @@ func (s *gatewaySender) Submit(entries []ledger.Entry, answer func(int, client.R
 	}
 	transfers, indexes := make([]api.Transfer, len(entries)), make([]int, len(entries))
 	for i, e := range entries {
-		transfers[i], indexes[i] = api.Transfer{Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference}, i
+		transfers[i], indexes[i] = api.Transfer{Key: e.Key, From: e.From, To: e.To, Amount: e.Amount, Reference: e.Reference, Memo: e.Memo, RawMemo: e.RawMemo}, i
 		if e.Deadline != 0 {
 			transfers[i].Deadline = time.Unix(0, e.Deadline).UTC()
 		}

@@ -23,6 +23,7 @@ type Env struct {
 	// Slowness is how many times longer than the timetable's a round takes at present, going by the sealed schedule.
 	// Asking a second validator for something that the first is still working on makes a slow fleet slower, so it waits that much longer.
 	Slowness time.Duration
+	Transit  Transit
 	Random   *rand.Rand
 	Now      time.Time
 	Out      Effects
@@ -59,6 +60,7 @@ func (e *Env) EndStep() (Effects, time.Time) {
 		}
 		e.Out = out
 	}
+	e.Transit.endStep()
 	effects := e.Out
 	e.Out, e.spare = Effects{Answers: e.spare[:0]}, effects.Answers
 	return effects, e.deadline
