@@ -121,6 +121,10 @@ func TestWhatIsTurnedAwayOrComesEarlySpendsNoIdentifier(t *testing.T) {
 		faulty := strings.Replace(sound, "TND", "USD", 1)
 		want(t, "under a faulty header", post("", strings.Replace(pacs008(faulty), "</GrpHdr>", "<Novel/></GrpHdr>", 1)), http.StatusBadRequest)
 		want(t, "only asked about", post("?only_logged=true", pacs008(faulty)), http.StatusOK)
+		for _, slip := range []string{"?only_logged=&wait=1s", "?wait=1s&only_logged"} {
+			want(t, slip, post(slip, pacs008(credit(5, tag("UETR", uuid.NewString()), "1", ""))), http.StatusBadRequest)
+		}
+		refused(t, b.payer, "GET", "/v1/balances?accounts=0:1&min_position=", nil, api.InvalidParameter, "min_position")
 		logged := credit(4, tag("UETR", uuid.NewString()), "1", "")
 		b.begin(t, b.payer, pacs008(logged))
 		want(t, "only asked about, under a faulty header and beside a logged one",

@@ -17,6 +17,10 @@ var listParameters = []string{"accounts", "positions"}
 // placeParameters say how far a caller has come. An empty one is a slip, and taking it for none would give everything again.
 var placeParameters = []string{"cursor", "after"}
 
+// mayBeEmpty are the parameters for which an empty value means none, as the command line sends them. For any other it is a slip,
+// and the default could pay what was only asked about, or give a stale balance.
+var mayBeEmpty = []string{"reference", "uetr", "from", "to", "since", "before", "first", "last", "wait", "receipts"}
+
 // normalizeQuery sees to it that no part of a query is silently ignored. The framework would read only the first
 // value of a parameter, and would skip one that it cannot parse.
 func normalizeQuery(r *http.Request) *api.Problem {
@@ -30,6 +34,9 @@ func normalizeQuery(r *http.Request) *api.Problem {
 	for name, values := range query {
 		if values[0] == "" && slices.Contains(placeParameters, name) {
 			return api.Problemf(api.InvalidParameter, "%s is empty; give the one that you have saved, or 0 to begin at the start of the log", name).At(name)
+		}
+		if values[0] == "" && !slices.Contains(mayBeEmpty, name) {
+			return api.Problemf(api.InvalidParameter, "%s has no value; give it one, or leave it out", name).At(name)
 		}
 		if len(values) == 1 {
 			continue
