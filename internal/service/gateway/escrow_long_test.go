@@ -317,3 +317,19 @@ func TestAWithdrawnPaymentLeavesNoDepositWithoutItsSign(t *testing.T) {
 	s.confirm(g, "2m").Must(t)
 	want(t, "a payment under the sign's key", pay(t, callerOf(g), payment)[0].Status, api.Conflict)
 }
+
+func TestAnInquiryDoesNotTakeATxIdForFreeWhileItsTaggerIsToCome(t *testing.T) {
+	t.Parallel()
+	b, uetr := startBanks(t, "--epoch=3s"), uuid.NewString()
+	position := b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "A"), "1", "")))
+	resolve(t, b.payee, answerTo(position, position, "accept"))
+	want(t, "a payment with only a UETR", b.send(t, b.payer, pacs008(credit(2, tag("UETR", uetr), "5000000", ""))).statuses(), "RJCT AM04")
+	both := pacs028(t, tag("OrgnlTxId", "A")+tag("OrgnlUETR", uetr))
+	want(t, "an inquiry by both identifiers", b.send(t, b.payer, both).statuses(), "RJCT AM05")
+	b.Kill(&b.Authority.Process)
+	b.loseAll(t)
+	want(t, "the same without the tagger", b.send(t, b.payer, both).statuses(), "PDNG NARR")
+	want(t, "one by the UETR", b.send(t, b.payer, pacs028(t, tag("OrgnlUETR", uetr))).statuses(), "RJCT AM04")
+	b.Restart(&b.Authority.Process)
+	e2e.Eventually(t, "the first answer", func() bool { return b.send(t, b.payer, both).statuses() == "RJCT AM05" })
+}

@@ -61,7 +61,8 @@ func (s *Service) rejectionOfEither(ctx context.Context, o *iso20022.Original) (
 	byTxID := *o
 	byTxID.Key = ledger.Key{}
 	second, err := s.sentUnder(ctx, &byTxID)
-	if err != nil && !errors.Is(err, errLostName) {
+	inDoubt := errors.Is(err, errLostName)
+	if err != nil && !inDoubt {
 		return none, err
 	}
 	var fault *iso20022.Fault
@@ -76,6 +77,8 @@ func (s *Service) rejectionOfEither(ctx context.Context, o *iso20022.Original) (
 		return none, nil
 	} else if tookEffect {
 		fault = &iso20022.Fault{Code: iso20022.Duplicate, Reason: anotherTransaction}
+	} else if inDoubt && s.escrow.Recover(ctx) != nil { // the tagger may yet come, and show that the TxId is paid
+		return none, errLostName
 	}
 	return iso20022.Rejection(fault), nil
 }
@@ -158,8 +161,11 @@ func (s *Service) sentUnder(ctx context.Context, o *iso20022.Original) (*iso2002
 	wanted := []ledger.Key{o.Key}
 	var doubt error
 	if o.Key == (ledger.Key{}) {
+		if len(o.Claims()) == 0 {
+			return nil, nil
+		}
 		n, err := s.naming(ctx)
-		if err != nil || len(o.Claims()) == 0 {
+		if err != nil {
 			return nil, err
 		}
 		wanted = nil
