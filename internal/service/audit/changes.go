@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/escape"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Files.Changes has what the entries' rows lack. Those cannot gain it: an export that an older release began must go on to equal a fresh one.
@@ -25,6 +26,21 @@ func appendChange(row []byte, l *ledger.Logged) []byte {
 		return append(appendAccount(row, ledger.Account{Processor: l.Processor, Index: l.Opened}), '\n')
 	}
 	return append(escape.AppendCell(append(row, ','), termsOf(l.Body)), '\n')
+}
+
+// addOrder puts a row before a block's changes for each amendment that its restart order has put in force, and that no kept entry has
+// logged. An order of protocol 6 gets none, since an older release may have exported the log around it.
+func (e *exports) addOrder(t *tally, b *proof.Block, before *ledger.Books) {
+	if e.changes == nil || len(b.Order) == 0 || b.Header.Version < ledger.Protocol7 || t.sums.Position < b.Before() {
+		return
+	}
+	var rows []byte
+	for _, a := range b.Order[len(before.Pending.Amendments)-len(before.Roster.Amendments):] {
+		rows = append(appendTime(appendNumber(rows, b.Before()), b.Header.Time), ",restart,,"...)
+		rows = append(escape.AppendCell(rows, termsOf(canon.Encode(a))), '\n')
+	}
+	part := e.partOf(&t.rows, b.Before())
+	part.changes = append(rows, part.changes...)
 }
 
 // termsOf returns a posted amendment in JSON, without its approvals.

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -46,5 +47,44 @@ func TestChangesShowOpenedAccountsAndAmendmentsWhereverAnAuditIsResumed(t *testi
 	resumed.Files.Changes = ""
 	if _, err := Run(t.Context(), resumed); err == nil {
 		t.Error("an audit goes on without its changes, which would then have a gap")
+	}
+}
+
+func TestChangesShowWhatARestartOrderPutsInForce(t *testing.T) {
+	first := testnet.New(testnet.Shape{Committees: 1, Size: 4}).Sealer()
+	n, w := first.Network, first.Writer(1)
+	suspend := func(p ledger.ProcessorID) {
+		a := &ledger.Amendment{Suspensions: []ledger.Suspension{{Processor: p, Suspended: true}}}
+		first.Seal(w.Bundle(n.Approve(first.State.Books().Pending, ledger.KeyOf(uint64(p)), a)))
+	}
+	suspend(0)
+	kept, last := first.State.Height(), first.State.Books().Position
+	suspend(ledger.Authority) // which only a lost block has
+	s, order := first.Restarted(kept)
+	s.Seal()
+	s.Seal(s.Writer(1).Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(2)}))
+
+	fresh, resumed, skipped := options(s), options(s), order.Roster.Skipped()
+	fresh.Files.Changes = filepath.Join(t.TempDir(), "changes.csv")
+	end := run(t, fresh).Position
+	rows, err := csv.NewReader(strings.NewReader(read(t, fresh.Files.Changes))).ReadAll()
+	if err != nil || len(rows) != 5 {
+		t.Fatalf("got %q, %v", rows, err)
+	}
+	for i, terms := range []string{`{"suspensions":[{"processor":65535,"suspended":true}]}`, `"restart":{"height":`} {
+		if row := rows[2+i]; row[0] != strconv.FormatUint(skipped, 10) || row[3] != "restart" || !strings.Contains(row[5], terms) {
+			t.Errorf("got %q, and not %s", row, terms)
+		}
+	}
+
+	resumed.State, resumed.Files.Changes = t.TempDir(), filepath.Join(t.TempDir(), "changes.csv")
+	for _, until := range []uint64{last, skipped, skipped + 1, end} {
+		resumed.Until = &until
+		if run(t, resumed); strings.Contains(read(t, resumed.Files.Changes), "restart") != (until > last) {
+			t.Errorf("up to %d it gives %q", until, read(t, resumed.Files.Changes))
+		}
+	}
+	if got := read(t, resumed.Files.Changes); got != read(t, fresh.Files.Changes) {
+		t.Errorf("a resumed audit gives %q", got)
 	}
 }

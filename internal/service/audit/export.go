@@ -111,14 +111,21 @@ func (e *exports) begin() (err error) {
 }
 
 // rows are a block's lines for the history, the entries and the changes: first those that an earlier run has sent, and then the others.
-type rows [2]struct{ history, entries, changes []byte }
+type rows [2]lines
+
+type lines struct{ history, entries, changes []byte }
+
+// partOf returns where the lines of a position belong.
+func (e *exports) partOf(r *rows, position uint64) *lines {
+	if position <= e.sent.position {
+		return &r[0]
+	}
+	return &r[1]
+}
 
 // format adds an entry to rows. It changes nothing else.
 func (e *exports) format(r *rows, l *ledger.Logged) {
-	part := &r[1]
-	if l.Position <= e.sent.position {
-		part = &r[0]
-	}
+	part := e.partOf(r, l.Position)
 	if e.history != nil && l.Kind == ledger.Transfer {
 		part.history = appendTransfer(part.history, l)
 	}

@@ -41,6 +41,7 @@ func (a *auditor) record(b *proof.Block, t *tally, done *chain.Committed, before
 	if a.Files.Flows != "" && last == b.Header.Position {
 		a.writeFlows(t, a.report.Position)
 	}
+	a.exports.addOrder(t, b, before)
 	a.report.add(t)
 	a.authorityNamed = a.authorityNamed || t.authorityNamed
 	if err := errors.Join(a.exports.block(b, t, inRaw), a.keys.add(t.dealt), a.keepCheckpoint(done)); err != nil {
