@@ -1,4 +1,4 @@
-# 882: one payer's large file makes others' instant payments time out (open)
+# 882: one payer's large file made others' instant payments time out
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -11,8 +11,14 @@ The guide promises that with a cursor "one payer's backlog does not delay anothe
 **Cause.** A payer gets a turn only once `place` has come to its message (`internal/service/gateway/messages/turns.go`). Each fetch calls that once, and it reads at most `searchBudget` events.
 So each 131,072 events ahead of a message cost a whole page of the payee's time.
 
-**Status: open.** No fix has been tried.
+A payer that had a queue was no better off: the search for its next message had the same budget, three times for each page.
 
-**The fix to try.** Let `place` go on to the end of the history, or for a fixed time, before a page is served. An index of each payer's messages would avoid the search.
+**Fix.** Both searches go on to the end of the history, for up to a second each. A search passes events about ten times as fast as any quota admits them, so a fetcher that has reached the end stays there, however long it takes over a page.
 
-**Test.** `TestAPayersLargeFileCostsAnotherAtMostAPage` is expected to fail. Behind a file of two million, 15 pages come first. `TestAPaymentOvertakesAnotherPayersFlood` passes only because it allows a page for each search.
+**Not chosen.** An index by payer would make every history larger and every event dearer to store, and old folders would need the search all the same.
+
+**Effect.** With the finder's script on three cores, all 12 payments were paid, within 1.1 s.
+
+**Test.** `TestAPayersLargeFileCostsAnotherAtMostAPage` and `TestAMessageIsInOneOfTheNextTwoPagesWhateverOthersHaveSent`, which draws its files, fail without it. `TestAPageComesInTimeHoweverFarACursorIsBehind` bounds the search.
+
+**Cost.** A cursor that is many millions of events behind takes up to 2 s for each of its first pages, until it has seen the end. It reads no more in all than it did.

@@ -226,3 +226,55 @@ func TestAHoldThatIsAcceptedBeforeMidnightIsDeliveredWithThatDay(t *testing.T) {
 		expected.Require(t, told == settled, "it settled on %s, and was delivered with %s", settled, told)
 	})
 }
+
+func TestARecallNeverComesBeforeItsPayment(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+				b, _, reader := twoDirectories(t, n)
+				random, cursor := rand.New(rand.NewPCG(seed, 1)), "0"
+				var given []uint64
+				drain := func(wait string) {
+					for status := http.StatusOK; status == http.StatusOK; {
+						answer, text := send(t, reader, "GET", fmt.Sprint(messages, "?wait=", wait, "&cursor=", cursor), nil)
+						if status, cursor = answer.StatusCode, answer.Header.Get("Tidewater-Cursor"); status == http.StatusOK {
+							given = append(given, document(tag("ClrSysRef", answer.Header.Get("Tidewater-Position"))).position())
+						} else if status != http.StatusNoContent {
+							t.Fatal(text)
+						}
+					}
+				}
+				var open, all []uint64
+				uetrs, recalls := map[uint64]string{}, map[uint64]uint64{}
+				for step := range 60 {
+					switch i := random.IntN(max(len(open), 1)); {
+					case len(open) == 0 || random.IntN(5) == 0:
+						uetr := uuid.NewString()
+						hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uetr))))
+						open, uetrs[hold] = append(open, hold), uetr
+					case random.IntN(3) == 0:
+						if resolve(t, b.payee, answerTo(open[i], open[i], api.Accept))[0].Posted() {
+							all = append(all, open[i])
+						}
+						open = slices.Delete(open, i, i+1)
+					default:
+						if reply := b.send(t, b.payer, sample(t, "camt.056", routedUETR, uetrs[open[i]], "CXL-1", fmt.Sprint("CXL-", step))); reply.statuses() == "ACTC" {
+							all, recalls[reply.position()] = append(all, reply.position()), open[i]
+						}
+					}
+					time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
+					drain("100ms")
+				}
+				time.Sleep(25 * time.Second)
+				drain("1s")
+				want(t, "what is given", fmt.Sprint(slices.Sorted(slices.Values(given))), fmt.Sprint(slices.Sorted(slices.Values(all))))
+				for recall, hold := range recalls {
+					if slices.Index(given, recall) < slices.Index(given, hold) {
+						t.Errorf("the recall at %d came before its payment at %d", recall, hold)
+					}
+				}
+				want(t, "whether "+cursor+" is a position again", strings.Contains(cursor, "-"), false)
+			})
+		})
+	}
+}

@@ -15,6 +15,8 @@ import (
 // A cursor may neither forget an undecided hold, nor keep its payer's sound payments behind it until they lapse. So it waits only for a
 // while, which keeps the order in most cases, and then puts the hold on a siding. Every later hold that takes the same route joins it
 // there, whatever a gateway thinks of that one. So one position stands for any number of them, and means the same at every gateway.
+//
+// A recall must not come before its payment. So one that may be of a hold on a siding gets a siding too, behind all those of holds.
 
 // siding is a hold, and the later ones of its route that the cursor has reached.
 type siding struct {
@@ -28,12 +30,17 @@ type route struct {
 	to     ledger.Account
 	bic    string
 	routed bool
+	recall bool // it is that of the payer's recalls to the account
 	shared bool // otherwise the hold has a siding to itself
 }
 
 // routeOf shares none for a hold that is longer than any that a gateway makes, since the search behind it could outlast a horizon.
 func (s *Service) routeOf(e *history.Event) route {
 	r := route{payer: e.Processor, to: e.To}
+	if recalled(e) != 0 {
+		r.recall, r.shared = true, true
+		return r
+	}
 	if e.HoldUntil == 0 || e.Returns != 0 || time.Duration(e.HoldUntil-e.Time) > 2*s.scheme.TimeLimit {
 		return r
 	}
@@ -41,6 +48,30 @@ func (s *Service) routeOf(e *history.Event) route {
 	r.bic, r.routed = details.Bank()
 	r.shared = (&iso20022.Payment{Details: details}).ThroughAgent()
 	return r
+}
+
+// recalled returns the position of the payment that an event recalls, or zero.
+func recalled(e *history.Event) uint64 {
+	if !e.IsNotice() {
+		return 0
+	}
+	if c, valid := iso20022.CaseOf(e.Reference); valid && c.Answer == "" && c.Payment < e.Position {
+		return c.Payment
+	}
+	return 0
+}
+
+// messageInPlace is messageOf, but a recall is undecided while its payment may be on a siding. It waits for no hold that has a
+// siding to itself, which can be open for a month.
+func (s *Service) messageInPlace(ctx, overtime context.Context, c *cursor, e *history.Event) ([]byte, error) {
+	payment := recalled(e)
+	if slices.ContainsFunc(c.sidings, func(on siding) bool {
+		r := &on.route
+		return on.first <= payment && r.shared && !r.recall && r.payer == e.Processor && r.to == e.To
+	}) {
+		return nil, errUndecided
+	}
+	return s.messageOf(ctx, overtime, e)
 }
 
 func (s *Service) follows(e *history.Event, on *siding) bool {
@@ -66,7 +97,11 @@ func (s *Service) goesPast(c *cursor, clock *turnClock, e *history.Event) bool {
 	if age <= s.scheme.TimeLimit/10 || len(c.sidings) >= maxSidings || len(c.sidings)-len(others) >= maxSidings/2 {
 		return false
 	}
-	c.sidings = append(c.sidings, siding{e.Position, s.routeOf(e)})
+	added, at := siding{e.Position, s.routeOf(e)}, slices.IndexFunc(c.sidings, func(on siding) bool { return on.route.recall })
+	if at < 0 || added.route.recall {
+		at = len(c.sidings)
+	}
+	c.sidings = slices.Insert(c.sidings, at, added)
 	return true
 }
 
@@ -89,7 +124,7 @@ func (s *Service) deliverSidings(ctx context.Context, in *deliveryInput, c *curs
 		e, found, failure := s.EventAt(overtime, position)
 		if on.route = (route{}); found && e.Kind == ledger.Transfer && e.To.Processor == s.Processor {
 			on.route = s.routeOf(&e)
-			body, failure = s.messageOf(ctx, overtime, &e)
+			body, failure = s.messageInPlace(ctx, overtime, c, &e)
 		}
 		if undecided := errors.Is(failure, errUndecided); undecided || moved && time.Since(began) > turnLasts { // the rest must still get their routes
 			i, unfinished = i+1, unfinished || !undecided
@@ -114,7 +149,7 @@ func (s *Service) deliverSidings(ctx context.Context, in *deliveryInput, c *curs
 func (s *Service) moveOn(c *cursor, i int) (err error) {
 	on, box, next := &c.sidings[i], inbox{s.Processor, s.History.Scan}, uint64(0)
 	for after, until := on.first, c.reached(on.route.payer); on.route.shared && next == 0 && after < until; {
-		after, err = box.search(c, after, until, func(e *history.Event) bool {
+		after, err = box.search(c, after, until, time.Time{}, func(e *history.Event) bool {
 			if s.follows(e, on) {
 				next = e.Position
 			}

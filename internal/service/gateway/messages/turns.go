@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -22,8 +23,9 @@ const (
 	maxSidings = 32
 	// Each of those is written as the queue of a payer from firstNobody on, which no network has. So a gateway of 5151f1b8 takes the cursor too.
 	firstNobody = 9000
-	// searchBudget is about how many events one search reads before others get their turn.
-	searchBudget = 1 << 17
+	// A search reads searchBudget events before it looks at the clock. Those that find payers and their messages for a page then go on
+	// for up to searchLasts, which passes several seconds of any payer's quota. So a backlog is passed faster than it can grow.
+	searchBudget, searchLasts = 1 << 17, time.Second
 	// maxShares bounds the fetchers of one payee, each of which reads all of its events.
 	maxShares = 64
 	// stripe is how many positions in a row belong to one share, so the payments of one message mostly stay together.
@@ -138,9 +140,9 @@ type inbox struct {
 	events func(after uint64, visit func(*history.Event) bool) (uint64, error) // as history.Store.Scan
 }
 
-// search visits a cursor's share of the messages after a position and up to another, for as long as visit wants more and its budget
-// lasts. None is left out up to through.
-func (in inbox) search(c *cursor, after, until uint64, visit func(*history.Event) (more bool)) (through uint64, err error) {
+// search visits a cursor's share of the messages after a position and up to another, for as long as visit wants more. Once it
+// has spent its budget, it also ends at a deadline. None is left out up to through.
+func (in inbox) search(c *cursor, after, until uint64, deadline time.Time, visit func(*history.Event) (more bool)) (through uint64, err error) {
 	if after >= until {
 		return after, nil
 	}
@@ -150,7 +152,7 @@ func (in inbox) search(c *cursor, after, until uint64, visit func(*history.Event
 			return false
 		}
 		isMessage := e.Kind == ledger.Transfer && e.To.Processor == in.payee && c.share.has(e)
-		return (!isMessage || visit(e)) && read < searchBudget
+		return (!isMessage || visit(e)) && (read%searchBudget != 0 || time.Now().Before(deadline))
 	})
 	return min(through, until), err
 }
@@ -159,7 +161,7 @@ const endOfLog = 1<<64 - 1
 
 // inOrder moves a cursor without queues past the next messages of the log, up to some number. It may find none, and move it all the same.
 func (in inbox) inOrder(c *cursor, most int) (page []history.Event, err error) {
-	c.through, err = in.search(c, c.through, endOfLog, func(e *history.Event) bool {
+	c.through, err = in.search(c, c.through, endOfLog, time.Time{}, func(e *history.Event) bool {
 		page = append(page, *e)
 		return len(page) < most
 	})
@@ -172,10 +174,11 @@ func (in inbox) inTurn(c *cursor, most int) (page []history.Event, err error) {
 		return page, err
 	}
 	const rounds = 3 // each gives away what the payers of the last have left
+	deadline := time.Now().Add(searchLasts)
 	for round := 0; round < rounds && len(c.queues) > 0 && len(page) < most && err == nil; round++ {
 		turns := min(len(c.queues), most-len(page))
 		served := slices.Clone(c.queues[:turns])
-		page, err = in.serve(c, served, (most-len(page))/turns, page)
+		page, err = in.serve(c, served, (most-len(page))/turns, deadline, page)
 		c.queues = append(c.queues[turns:], slices.DeleteFunc(served, func(q queue) bool { return q.after >= c.through })...)
 		if len(page) == 0 { // each has spent its budget, or has had nothing
 			break
@@ -187,7 +190,7 @@ func (in inbox) inTurn(c *cursor, most int) (page []history.Event, err error) {
 // place gives a queue to each payer that has come since the cursor. If one page holds all that waits, nobody needs a turn, and it returns that.
 func (in inbox) place(c *cursor, most int) (all []history.Event, err error) {
 	fits, full := len(c.queues) == 0, false
-	c.through, err = in.search(c, c.through, endOfLog, func(e *history.Event) bool {
+	c.through, err = in.search(c, c.through, endOfLog, time.Now().Add(searchLasts), func(e *history.Event) bool {
 		if !c.has(e.Processor) {
 			if full = len(c.queues) == maxQueues; full {
 				return false
@@ -210,7 +213,7 @@ func (in inbox) place(c *cursor, most int) (all []history.Event, err error) {
 }
 
 // serve adds to a page up to some messages from each of some queues. Those that overlap share a search, so sixty payers cost no more than one.
-func (in inbox) serve(c *cursor, queues []queue, each int, page []history.Event) ([]history.Event, error) {
+func (in inbox) serve(c *cursor, queues []queue, each int, deadline time.Time, page []history.Event) ([]history.Event, error) {
 	type turn struct {
 		*queue
 		room int
@@ -223,7 +226,7 @@ func (in inbox) serve(c *cursor, queues []queue, each int, page []history.Event)
 	for len(waiting) > 0 {
 		start, reached := waiting[0].after, map[ledger.ProcessorID]*turn{waiting[0].payer: waiting[0]}
 		waiting = waiting[1:]
-		through, err := in.search(c, start, c.through, func(e *history.Event) bool {
+		through, err := in.search(c, start, c.through, deadline, func(e *history.Event) bool {
 			for ; len(waiting) > 0 && waiting[0].after < e.Position; waiting = waiting[1:] {
 				reached[waiting[0].payer] = waiting[0]
 			}

@@ -2,12 +2,14 @@ package messages
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -106,6 +108,10 @@ func TestAPaymentOvertakesAnotherPayersFlood(t *testing.T) {
 
 // A payee may take a second over each page, and an instant payment has only so many.
 func TestAPayersLargeFileCostsAnotherAtMostAPage(t *testing.T) {
+	synctest.Test(t, testALargeFile)
+}
+
+func testALargeFile(t *testing.T) {
 	const file, limit = 2_000_000, 1000
 	log, c, pages := append(slices.Repeat(paymentsFrom{2}, file), 1), cursor{}, 0
 	for ; ; pages++ {
@@ -116,7 +122,49 @@ func TestAPayersLargeFileCostsAnotherAtMostAPage(t *testing.T) {
 			break
 		}
 	}
-	expected.Require(t, pages <= 1, "%d pages of a file of %d came before another payer's message", pages, file)
+	if pages > 1 {
+		t.Errorf("%d pages of a file of %d came before another payer's message", pages, file)
+	}
+}
+
+// A payer that already has a queue must get past the file too, and so must one behind the payee's own payments.
+func TestAMessageIsInOneOfTheNextTwoPagesWhateverOthersHaveSent(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			var log paymentsFrom
+			random, c := rand.New(rand.NewPCG(seed, 0)), cursor{}
+			for range 3 {
+				var awaited []uint64
+				for range 1 + random.IntN(3) {
+					log = append(log, slices.Repeat(paymentsFrom{ledger.ProcessorID(2 * random.IntN(3))}, random.IntN(1_000_000))...)
+					log = append(log, 1)
+					awaited = append(awaited, uint64(len(log)))
+				}
+				given := append(log.take(t, &c, 100, 100), log.take(t, &c, 100, 100)...)
+				if slices.ContainsFunc(awaited, func(position uint64) bool { return !slices.Contains(given, position) }) {
+					t.Fatalf("seed %d: two pages have not all of %v", seed, awaited)
+				}
+			}
+		})
+	}
+}
+
+func TestAPageComesInTimeHoweverFarACursorIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endless := func(after uint64, visit func(*history.Event) bool) (uint64, error) {
+			e := history.Event{Position: after + 1, Processor: 2, Entry: ledger.Entry{Amount: 1}}
+			for ; visit(&e); e.Position++ {
+				if e.Position%1000 == 0 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			return e.Position, nil
+		}
+		began := time.Now()
+		if page, err := (inbox{0, endless}).inTurn(new(cursor), 10); len(page) != 10 || err != nil || time.Since(began) > 2*searchLasts {
+			t.Errorf("%d messages came after %v: %v", len(page), time.Since(began), err)
+		}
+	})
 }
 
 func TestPayersGetEqualPartsOfAPage(t *testing.T) {
