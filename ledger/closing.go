@@ -42,7 +42,7 @@ func (s *State) close(a Account) Outcome {
 		return AccountClosed
 	case s.draft.Pending.Suspended(a.Processor):
 		return Suspended
-	case has(book.Embargoed, a.Index):
+	case s.listed(embargoList, a):
 		return AccountFrozen
 	case *balance != 0 || s.holds.heldBy(a) != 0 || s.holds.awaitedBy(a):
 		return NotEmpty

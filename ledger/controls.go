@@ -6,7 +6,7 @@ import "github.com/tidewater-ledger/tidewater/canon"
 type Controls struct {
 	// Outflow and Issued are how much of its daily Limits the processor has used on Day, which counts from 1970.
 	Day, Outflow, Issued int64
-	// Permits are for its frozen accounts. The list is replaced, and never changed, so that copies of a Book can share it.
+	// Permits are for its frozen accounts.
 	Permits []Permission
 	Closed  uint32 // how many of its accounts are closed
 }
@@ -45,8 +45,8 @@ func (b *Book) codeHoldsAndControls(c *canon.Codec) {
 
 // payUnderControl is pay for a processor that has limits or frozen accounts. Only what succeeds uses up a permit, or any of a limit.
 func (s *State) payUnderControl(e *row, from, to *int64, book *Book) Outcome {
-	frozen := len(book.Frozen)+len(book.Embargoed) > 0 && e.Kind != Issue && book.IsFrozen(e.From.Index)
-	if frozen && !book.permits(e) {
+	frozen := s.mayHaveFrozen(e.From.Processor, book) && e.Kind != Issue && s.isFrozen(e.From)
+	if frozen && !s.permits(book, e) {
 		return AccountFrozen
 	}
 	if e.Kind == Transfer && s.limits.LargestPayment != 0 && e.Amount > s.limits.LargestPayment {
@@ -64,7 +64,8 @@ func (s *State) payUnderControl(e *row, from, to *int64, book *Book) Outcome {
 		book.use(day, e.Kind, e.Amount)
 	}
 	if frozen && outcome.Succeeded() {
-		book.withdraw(e.From.Index, e.From.Processor, Authority)
+		s.withdraw(e.From, e.From.Processor)
+		s.withdraw(e.From, Authority)
 	}
 	return outcome
 }
@@ -76,7 +77,7 @@ func (b *Books) suspends(from, to ProcessorID) bool {
 
 // mayAnswer reports whether a processor may end a hold with an entry of a kind. From protocol 6 on, the authority may refuse
 // one that would pay out of a suspended processor, or out of an account that it has embargoed.
-func (b *Books) mayAnswer(p ProcessorID, kind Kind, h *Hold) bool {
-	return h.To.Processor == p || p == Authority && kind == Refuse && b.Roster.Protocol >= Protocol6 &&
-		(b.Pending.Suspended(h.From.Processor) || has(b.Of(h.From.Processor).Embargoed, h.From.Index))
+func (s *State) mayAnswer(p ProcessorID, kind Kind, h *Hold) bool {
+	return h.To.Processor == p || p == Authority && kind == Refuse && s.draft.Roster.Protocol >= Protocol6 &&
+		(s.draft.Pending.Suspended(h.From.Processor) || s.listed(embargoList, h.From))
 }

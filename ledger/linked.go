@@ -12,10 +12,14 @@ func (s *State) executeChain(p ProcessorID, entries []row, result *Result) (leng
 	}
 	chain, book := entries[:length+1], s.draft.Of(p)
 	controls := book.Controls
+	s.permitsBefore = append(s.permitsBefore[:0], book.Permits...)
 	for i := range chain {
 		e := &chain[i]
 		if e.Outcome = s.execute(p, e, result); !e.Outcome.Succeeded() {
 			s.unwind(chain[:i])
+			if controls.Permits = book.Permits; len(book.Permits) < len(s.permitsBefore) { // the chain has used some, so the draft owns the list
+				controls.Permits = append(book.Permits[:0], s.permitsBefore...)
+			}
 			book.Controls = controls
 			rejectChain(chain, i, e.Outcome)
 			break

@@ -39,7 +39,7 @@ func (s *State) permit(p ProcessorID, e *row) Outcome {
 		return SameAccount
 	}
 	book, index := s.draft.Of(e.From.Processor), e.From.Index
-	if froze := p == e.From.Processor && has(book.Frozen, index) || p == Authority && has(book.Embargoed, index); !froze {
+	if froze := p == e.From.Processor && s.listed(frozenList, e.From) || p == Authority && s.listed(embargoList, e.From); !froze {
 		return Unauthorized
 	}
 	others := 0
@@ -51,26 +51,36 @@ func (s *State) permit(p ProcessorID, e *row) Outcome {
 	if others >= MaxPermits {
 		return OverQuota
 	}
-	book.withdraw(index, p)
-	book.Permits = append(slices.Clip(book.Permits), Permission{p, index, e.To, e.Amount})
+	s.withdraw(e.From, p)
+	book.Permits = append(s.ownPermits(e.From.Processor), Permission{p, index, e.To, e.Amount})
 	return Posted
 }
 
 // permits reports whether each who has frozen a transfer's payer has let it out.
-func (b *Book) permits(e *row) bool {
+func (s *State) permits(book *Book, e *row) bool {
 	by := func(p ProcessorID) bool {
-		return slices.Contains(b.Permits, Permission{p, e.From.Index, e.To, e.Amount})
+		return slices.Contains(book.Permits, Permission{p, e.From.Index, e.To, e.Amount})
 	}
-	return e.Kind == Transfer && (!has(b.Frozen, e.From.Index) || by(e.From.Processor)) && (!has(b.Embargoed, e.From.Index) || by(Authority))
+	return e.Kind == Transfer && (!s.listed(frozenList, e.From) || by(e.From.Processor)) && (!s.listed(embargoList, e.From) || by(Authority))
 }
 
-// withdraw drops the permits that some have given for an account.
-func (k *Controls) withdraw(index uint32, by ...ProcessorID) {
-	named := func(p Permission) bool { return p.Index == index && slices.Contains(by, p.By) }
-	if !slices.ContainsFunc(k.Permits, named) {
+// ownPermits returns a processor's permits, in a list that the draft may change.
+func (s *State) ownPermits(p ProcessorID) []Permission {
+	book, owned := s.draft.Of(p), &s.owned[p.Book()].permits
+	if !*owned {
+		book.Permits, *owned = slices.Clone(book.Permits), true
+	}
+	return book.Permits
+}
+
+// withdraw drops the permit that someone has given for an account.
+func (s *State) withdraw(a Account, by ProcessorID) {
+	book := s.draft.Of(a.Processor)
+	at := slices.IndexFunc(book.Permits, func(p Permission) bool { return p.Index == a.Index && p.By == by })
+	if at < 0 {
 		return
 	}
-	if k.Permits = slices.DeleteFunc(slices.Clone(k.Permits), named); len(k.Permits) == 0 {
-		k.Permits = nil // as it is decoded
+	if book.Permits = slices.Delete(s.ownPermits(a.Processor), at, at+1); len(book.Permits) == 0 {
+		book.Permits = nil // as it is decoded
 	}
 }

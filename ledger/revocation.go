@@ -96,15 +96,17 @@ func (d RevocationDigest) With(users ...User) RevocationDigest {
 // client that skips this block still finds out.
 func (s *State) noteRevocation(p ProcessorID, attest *row) {
 	book, owned := s.draft.Of(p), &s.owned[p.Book()].revoked
-	if s.draft.Roster.Protocol < Protocol6 {
+	if s.draft.Roster.Protocol < Protocol6 || s.cannotRevoke {
 		return
 	}
-	if user, revokes := s.whole(attest).Revokes(); revokes && book.Revoked.Room() > 0 {
-		if !*owned {
-			book.Revoked, *owned = slices.Clone(book.Revoked), true
-		}
-		book.Revoked, book.Revocations = append(book.Revoked, user), book.Revocations.With(user)
+	user, revokes := s.whole(attest).Revokes()
+	if s.cannotRevoke = revokes && book.Revoked.Room() == 0; !revokes || s.cannotRevoke {
+		return
 	}
+	if !*owned {
+		book.Revoked, *owned = slices.Clone(book.Revoked), true
+	}
+	book.Revoked, book.Revocations = append(book.Revoked, user), book.Revocations.With(user)
 }
 
 // makeRoomToRevoke is for a key that the operators have replaced. It changes no list that has room, and so none before protocol 6.

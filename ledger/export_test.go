@@ -1,0 +1,4 @@
+package ledger
+
+// Draft returns the books as execution has left them so far.
+func (s *State) Draft() *Books { return s.draft }
