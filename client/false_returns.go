@@ -81,10 +81,10 @@ func (s *senders) inLane(p ledger.ProcessorID, job func()) <-chan struct{} {
 
 // ScreenReturn is IsReturn for a caller that takes all senders' entries in one order. It gives ErrUnchecked in place of reading
 // the log for a sender that has spent its allowance of false returns. It also begins to read the payments that the next entries
-// name, but only for senders that have spent none. Next may be nil.
+// name, but only for senders that have spent none. Those of the next that Options.History can decide are judged side by side. Next may be nil.
 func (c *Judge) ScreenReturn(ctx context.Context, l *ledger.Logged, next iter.Seq[*ledger.Logged]) (bool, error) {
 	if !c.returnsOld(l) {
-		return c.IsReturn(ctx, l)
+		return c.judgeWithNext(ctx, l, next)
 	}
 	isNew := !c.verdicts.has(l)
 	isReturn, err := c.judge(ctx, l, false)

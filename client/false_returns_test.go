@@ -2,13 +2,14 @@ package client
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -127,5 +128,62 @@ func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
 		}
 		took = time.Since(began)
 	})
-	expected.Require(t, took <= lasting, "the %d false returns of %v took %v of simulated time", len(entries), lasting, took)
+	if took > lasting {
+		t.Errorf("the %d false returns of %v took %v of simulated time", len(entries), lasting, took)
+	}
+}
+
+// listedHistory has its entries from position 1 on. Every so many look-ups fail.
+type listedHistory struct {
+	entries          []ledger.Logged
+	lookUps, failing atomic.Int64
+}
+
+func (h *listedHistory) Floor() uint64 { return 0 }
+
+func (h *listedHistory) Position() uint64 { return uint64(len(h.entries)) }
+
+func (h *listedHistory) Event(position uint64) (ledger.Logged, bool, error) {
+	if h.lookUps.Add(1)%h.failing.Load() == 0 {
+		return ledger.Logged{}, false, ErrUnavailable
+	}
+	return h.entries[position-1], true, nil
+}
+
+func (h *listedHistory) ReturnsOf(payment, after uint64) ([]ledger.Logged, uint64, error) {
+	return slices.DeleteFunc(slices.Clone(h.entries[after:]), func(l ledger.Logged) bool { return l.Returns != payment }), h.Position(), nil
+}
+
+func TestReturnsThatAreJudgedSideBySideGetTheVerdictsOfTheLogsOrder(t *testing.T) {
+	for seed := range uint64(6) {
+		random, h := rand.New(rand.NewPCG(seed, 0)), new(listedHistory)
+		h.failing.Store(int64(50 << (2 * seed)))
+		left, want := map[uint64]int64{}, map[uint64]bool{}
+		for position := range uint64(2500) {
+			l := ledger.Logged{Position: position + 1, Outcome: ledger.Posted, Entry: testnet.Transfer(1, "0:1", "2:1", 1+random.Int64N(5))}
+			if position == 0 || random.IntN(4) == 0 {
+				left[l.Position] = l.Amount
+			} else {
+				l.Processor, l.From, l.To, l.Returns = 2, l.To, ledger.Account{Index: 1 + random.Uint32N(5)/4}, 1+random.Uint64N(position)
+				if want[l.Position] = l.To.Index == 1 && l.Amount <= left[l.Returns]; want[l.Position] {
+					left[l.Returns] -= l.Amount
+				}
+			}
+			h.entries = append(h.entries, l)
+		}
+		c := idleClient(t)
+		c.options.History = h
+		for i := 0; i < len(h.entries); {
+			next := func(yield func(*ledger.Logged) bool) {
+				for k := i + 1; k < len(h.entries) && yield(&h.entries[k]); {
+					k++
+				}
+			}
+			if is, err := c.ScreenReturn(t.Context(), &h.entries[i], next); err == nil {
+				if i++; is != want[uint64(i)] {
+					t.Fatalf("seed %d: position %d is a return: %t", seed, i, is)
+				}
+			}
+		}
+	}
 }

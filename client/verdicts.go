@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -23,6 +25,10 @@ const (
 	fewVerdicts, manyReturns = 256, 16
 	// retryGone is how long the client does not ask again for a payment that every validator has pruned.
 	retryGone = time.Minute
+	// Up to so many returns are judged side by side, if there are enough for each, since a look-up takes longer than a sender needs for one.
+	judgesAtOnce, forEachJudge = 8, 16
+	// At least so many of their verdicts are kept, which is a page for each of 32 readers.
+	verdictsAhead = 32 * lookAhead
 )
 
 type verdicts struct {
@@ -30,6 +36,8 @@ type verdicts struct {
 	byPayment map[uint64]*returned
 	size      int
 	kept      int // payments, after the last sweep
+	// ahead has the verdicts that were reached before they were asked for: the latest, and those before.
+	ahead [2]map[claim]bool
 }
 
 // returned is the returns of one payment, up to a position.
@@ -51,6 +59,79 @@ type returned struct {
 // call is repeated. With any error, ErrUnavailable too, there is no verdict. Since it may wait, do not call it from the feed.
 func (c *Judge) IsReturn(ctx context.Context, l *ledger.Logged) (bool, error) {
 	return c.judge(ctx, l, true)
+}
+
+// judgeWithNext is IsReturn for an entry whose payment Options.History has. It also judges such entries among the next, for the calls to come.
+func (c *Judge) judgeWithNext(ctx context.Context, l *ledger.Logged, next iter.Seq[*ledger.Logged]) (bool, error) {
+	if next == nil || !mayBeReturn(l) {
+		return c.IsReturn(ctx, l)
+	}
+	isReturn, judged := c.verdicts.reachedAhead(l)
+	if !judged {
+		page := []*ledger.Logged{l}
+		for later := range next {
+			if mayBeReturn(later) && !c.returnsOld(later) {
+				if page = append(page, later); len(page) == lookAhead {
+					break
+				}
+			}
+		}
+		c.judgeSideBySide(ctx, page)
+		isReturn, judged = c.verdicts.reachedAhead(l)
+	}
+	if !judged { // so every error answers the caller's own question
+		return c.IsReturn(ctx, l)
+	}
+	return isReturn, nil
+}
+
+// judgeSideBySide gives all returns of one payment to one goroutine, which stops at its first error.
+func (c *Judge) judgeSideBySide(ctx context.Context, page []*ledger.Logged) {
+	slices.SortStableFunc(page, func(a, b *ledger.Logged) int { return cmp.Compare(a.Returns, b.Returns) })
+	var judges sync.WaitGroup
+	defer judges.Wait()
+	for each := max(forEachJudge, (len(page)+judgesAtOnce-1)/judgesAtOnce); len(page) > 0; {
+		end := min(each, len(page))
+		for end < len(page) && page[end].Returns == page[end-1].Returns {
+			end++
+		}
+		part := page[:end]
+		page = page[end:]
+		judges.Go(func() {
+			var reached []bool
+			for _, l := range part {
+				isReturn, err := c.judge(ctx, l, true)
+				if err != nil {
+					break
+				}
+				reached = append(reached, isReturn)
+			}
+			c.verdicts.keepAhead(part, reached)
+		})
+	}
+}
+
+// keepAhead takes the verdicts on the first of some entries.
+func (v *verdicts) keepAhead(entries []*ledger.Logged, reached []bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ahead[0] == nil || len(v.ahead[0]) >= verdictsAhead {
+		v.ahead = [2]map[claim]bool{{}, v.ahead[0]}
+	}
+	for i, isReturn := range reached {
+		v.ahead[0][claim{entries[i].Position, entries[i].Returns}] = isReturn
+	}
+}
+
+func (v *verdicts) reachedAhead(l *ledger.Logged) (isReturn, judged bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, kept := range v.ahead {
+		if isReturn, judged = kept[claim{l.Position, l.Returns}]; judged {
+			break
+		}
+	}
+	return isReturn, judged
 }
 
 func mayBeReturn(l *ledger.Logged) bool {

@@ -485,13 +485,13 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1120: on a long link, a forwarder's window stayed narrow](bug-1120-a-forwarders-window-stayed-narrow.md)
 - [1124: validators that an order had removed ruled that order out](bug-1124-removed-validators-rule-out-their-order.md)
 - [881: the room for memos keeps a processor below its peak (open)](bug-881-memos-cap-a-processor.md)
-- [882: one payer's large file makes others' instant payments time out (open)](bug-882-a-large-file-hides-other-payers.md)
+- [882: one payer's large file made others' instant payments time out](bug-882-a-large-file-hides-other-payers.md)
 - [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
 - [891: under the instant preset, one payer can stop a payee's own payments (open)](bug-891-a-flood-holds-up-its-payee.md)
 - [894: two files of one restart order split the fleet (open)](bug-894-two-files-of-one-order.md)
 - [116: a repair leaves most of its budget unused (open)](bug-116-a-repair-leaves-its-budget-unused.md)
 - [880: slow seals cut the rate, while cores are idle (open)](bug-880-slow-seals-cut-the-rate.md)
-- [884: a large quota of frozen accounts lets one processor make everyone wait (open)](bug-884-frozen-accounts-make-everyone-wait.md)
+- [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
 - [885: votes that a header does not need put off its second try (open)](bug-885-late-votes-put-off-the-second-try.md)
 - [886: where no vote is spare, one slow member holds up every header and costs a sound leader (open)](bug-886-one-slow-member-costs-a-leader.md)
 - [887: an audit gives up if every validator needs over 4 s for a coded block (open)](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
@@ -504,3 +504,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1160: an inquiry gave a paid payment the rejection of a later one](bug-1160-an-inquiry-rejected-a-paid-payment.md)
 - [1161: a half-written directory was taken up behind a link](bug-1161-half-a-directory-behind-a-link.md)
 - [1162: a fresh audit deleted the only copy of blocks that an order gave up](bug-1162-a-fresh-audit-deleted-lost-blocks.md)
+- [1200: an empty `only_logged` paid](bug-1200-an-empty-only-logged-paid.md)
+- [1201: a recall came before its payment](bug-1201-a-recall-came-before-its-payment.md)
+- [1202: an inquiry took a TxId for free while its tagger was still to come](bug-1202-an-inquiry-took-a-txid-for-free.md)
+- [1203: an audit's changes lacked what a restart order put in force](bug-1203-an-audits-changes-lacked-restart-orders.md)

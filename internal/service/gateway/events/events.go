@@ -127,12 +127,17 @@ func (s *Service) stream(r *http.Request, w http.ResponseWriter, after uint64) {
 	}
 }
 
-// awaitHold returns once the hold that the first event needs is at hand, or its return is checked. It waits no longer than a stream may be silent.
-func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
+func lendingHolds(events []history.Event) []uint64 {
 	positions := make([]uint64, len(events))
 	for i := range events {
 		positions[i] = view.LendingHold(&events[i])
 	}
+	return positions
+}
+
+// awaitHold returns once the hold that the first event needs is at hand, or its return is checked. It waits no longer than a stream may be silent.
+func (s *Service) awaitHold(ctx context.Context, events []history.Event) error {
+	positions := lendingHolds(events)
 	ctx, cancel := context.WithTimeout(ctx, keepAlive)
 	defer cancel()
 	if positions[0] == 0 {
@@ -163,8 +168,9 @@ func (s *Service) show(ctx context.Context, events []history.Event, visit func(*
 	var later []history.Event
 	next := view.EventsIn(&later, func(e *history.Event) *history.Event { return e })
 	var event api.Event
+	atHand := s.HoldsAtHand(lendingHolds(events))
 	for i := range events {
-		hold, found, err := s.HoldAtHand(view.LendingHold(&events[i]))
+		hold, found, err := atHand(i)
 		if !found {
 			return events[i:], err
 		}

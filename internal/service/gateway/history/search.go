@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -31,6 +34,41 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 		return Event{}, false, s.failed(err)
 	}
 	return e, found && e.Position == position && IsEvent(&e, s.processor), nil
+}
+
+// EventsAt is Event for many positions, and gives the zero event for each that it lacks. Neighbours share a read, and the rest are read side by side.
+func (s *Store) EventsAt(positions []uint64) ([]Event, error) {
+	const readsAtOnce, forEachRead = 8, 32
+	v := s.view()
+	if !v.proved {
+		return nil, ErrRebuilding
+	}
+	var order []int
+	for i, position := range positions {
+		if position > v.floor.Position {
+			order = append(order, i)
+		}
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(positions[a], positions[b]) })
+	events := make([]Event, len(positions))
+	var reads errgroup.Group
+	for part := range slices.Chunk(order, max(forEachRead, (len(order)+readsAtOnce-1)/readsAtOnce)) {
+		reads.Go(func() (err error) {
+			for more := true; more && len(part) > 0 && err == nil; {
+				more = false
+				err = v.scan(positions[part[0]]-1, func(e *Event) bool {
+					for more = true; len(part) > 0 && positions[part[0]] <= e.Position; part = part[1:] {
+						if positions[part[0]] == e.Position && IsEvent(e, s.processor) {
+							events[part[0]] = *e
+						}
+					}
+					return len(part) > 0 && positions[part[0]] <= e.Position+nearPositions
+				})
+			}
+			return err
+		})
+	}
+	return events, s.failed(reads.Wait())
 }
 
 // WithReference returns up to limit events that have a reference, after a position. Their lines have no balances.

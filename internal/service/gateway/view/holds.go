@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -33,6 +34,20 @@ func (v *View) HoldAtHand(position uint64) (hold history.Event, found bool, err 
 		found = found || v.lost.has(position)
 	}
 	return hold, found, err
+}
+
+// HoldsAtHand reads the holds at some positions together, and returns what HoldAtHand does for the one with an index.
+func (v *View) HoldsAtHand(positions []uint64) func(i int) (hold history.Event, found bool, err error) {
+	var holds []history.Event
+	if slices.ContainsFunc(positions, func(position uint64) bool { return position != 0 }) {
+		holds, _ = v.History.EventsAt(positions) // the hold that has the error meets it again
+	}
+	return func(i int) (history.Event, bool, error) {
+		if holds != nil && holds[i].Position != 0 {
+			return holds[i], true, nil
+		}
+		return v.HoldAtHand(positions[i])
+	}
 }
 
 // FetchHold asks validators for the hold at the first position, and has them begin on those of the rest that the history lacks.
@@ -73,13 +88,13 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 	defer cancel()
 	var later []history.Line
 	next := EventsIn(&later, func(l *history.Line) *history.Event { return &l.Event })
-	size := 0
-	for i, position := range holds {
+	size, atHand := 0, v.HoldsAtHand(holds)
+	for i := range holds {
 		if size += hex.EncodedLen(len(lines[i].Memo)); size > call.PageBytes {
 			return earlier[:i], nil
 		}
 		later = lines[i+1:]
-		hold, found, err := v.HoldAtHand(position)
+		hold, found, err := atHand(i)
 		if err != nil {
 			return nil, err
 		}
