@@ -1,11 +1,11 @@
 package canon
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"hash"
-	"strings"
 	"sync"
 )
 
@@ -78,7 +78,7 @@ func (b *Hex) UnmarshalText(text []byte) error {
 
 // ParseHex fills dst exactly. It refuses upper case, so that a value has one spelling.
 func ParseHex(dst, text []byte) error {
-	if len(text) != 2*len(dst) || strings.ContainsAny(string(text), "ABCDEF") {
+	if len(text) != 2*len(dst) || bytes.ContainsAny(text, "ABCDEF") {
 		return fmt.Errorf("%w: want %d lower-case hexadecimal digits", ErrMalformed, 2*len(dst))
 	}
 	if _, err := hex.Decode(dst, text); err != nil {

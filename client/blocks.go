@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -13,6 +14,10 @@ import (
 
 // An update is kept for so long by the log's clock, and all but the last that was added fit in so much memory.
 const blockAge, blockBytes = time.Minute, 128 << 20
+
+// Many clients never ask for a receipt. So unless a block has been looked for within blockAge, those that are older than unaskedAge
+// are kept only in unaskedBytes.
+const unaskedAge, unaskedBytes = time.Second, 16 << 20
 
 // pendingBytes is the memory for each entry that may be pending, where that comes to more. After a stall all of those are answered
 // at once, and their receipts must still be at hand when the caller comes for them. A plain transfer takes about half of it.
@@ -25,7 +30,8 @@ type blocks struct {
 	byAge      []*block
 	bytes      int
 	maxPending int
-	now        int64 // the latest header's time
+	now        int64        // the latest header's time
+	asked      atomic.Int64 // what that was when a block was last looked for
 	roster     *ledger.Roster
 	moments    moments
 }
@@ -68,10 +74,18 @@ func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster
 		}
 		cutter = bs.byPosition[i].Cutter
 	}
-	for len(bs.byAge) > 0 && (bs.bytes > max(blockBytes, min(bs.maxPending, math.MaxInt/pendingBytes)*pendingBytes) && len(bs.byAge) > 1 || bs.now-bs.byAge[0].added > int64(blockAge)) {
+	for len(bs.byAge) > 0 && !bs.keepsOldest() {
 		bs.drop(bs.byAge[0])
 	}
 	return cutter
+}
+
+func (bs *blocks) keepsOldest() bool {
+	age, room := time.Duration(bs.now-bs.byAge[0].added), max(blockBytes, min(bs.maxPending, math.MaxInt/pendingBytes)*pendingBytes)
+	if age > unaskedAge && time.Duration(bs.now-bs.asked.Load()) > blockAge {
+		room = unaskedBytes
+	}
+	return age <= blockAge && (bs.bytes <= room || len(bs.byAge) == 1)
 }
 
 func (bs *blocks) drop(b *block) {
@@ -84,6 +98,7 @@ func (bs *blocks) drop(b *block) {
 func (bs *blocks) find(position uint64) *proof.Cutter {
 	bs.mu.RLock()
 	defer bs.mu.RUnlock()
+	bs.asked.Store(bs.now)
 	if i, _ := bs.search(position); i < len(bs.byPosition) && !bs.byPosition[i].stale(bs.now, bs.roster) {
 		return bs.byPosition[i].Cutter
 	}

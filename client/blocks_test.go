@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
@@ -89,5 +90,25 @@ func TestALongCallCopiesOnlyReceiptsThatAreFewForTheirBlock(t *testing.T) {
 		if groups := len(shared.Blocks[0].Groups); len(rest) != 1 || groups != c.groups || len(shared.Positions()) != count/c.step {
 			t.Errorf("%+v: %d groups have %d receipts, and %d are left", c, groups, len(shared.Positions()), len(rest))
 		}
+	}
+}
+
+func TestFewBlocksAreKeptUntilOneIsLookedFor(t *testing.T) {
+	var bs blocks
+	credits, position := make([]byte, 1<<19), uint64(0)
+	load := func() { // about 10 MiB a second
+		for range 200 {
+			position++
+			u := &proof.Update{Credits: credits, Salts: credits[:1]}
+			u.Header.Position, u.Header.Time = position, int64(time.Hour+time.Duration(position)*time.Second/10)
+			bs.add(u, nil, new(ledger.Roster))
+		}
+	}
+	if load(); bs.bytes > unaskedBytes {
+		t.Errorf("%d bytes are kept for nobody", bs.bytes)
+	}
+	bs.find(1)
+	if load(); bs.bytes < blockBytes*9/10 {
+		t.Errorf("only %d bytes are kept for one who asks", bs.bytes)
 	}
 }

@@ -49,8 +49,9 @@ type delivery struct {
 	rewinds int // how many the loop had carried out, so that news from before a later one can be dropped
 }
 
-// feeder is what only the feed's goroutine touches. A slow Options.Feed holds the loop up. The feeder's own waits must not: any payer
-// can cause them, and only the loop can end them.
+// feeder is what only the feed's goroutine touches. An Options.Feed that is stuck holds the loop up. So does one that gains on the log,
+// since old blocks would otherwise be read twice. One that is merely slower than the log must not, and nor must the feeder's own waits: any
+// payer can cause those.
 type feeder struct {
 	*Client
 	owed    arrears
@@ -58,7 +59,13 @@ type feeder struct {
 	height  uint64 // of the last news that has come
 	// known is the height of the last header that an earlier run verified. Lower blocks may be of another log, until that one comes.
 	known uint64
+	// losing is by how much the feed has lately failed to go twice as fast as the log, whose time was fed at its last call.
+	losing time.Duration
+	fed    int64
 }
+
+// mostLosing is how far a feed may be losing before the loop goes on without it.
+const mostLosing = time.Second
 
 func newFeeder(c *Client, index Index) *feeder {
 	f := &feeder{Client: c, owed: arrears{room: cmp.Or(c.options.arrearsBytes, arrearsBytes)}, known: index.Cursor().Height}
@@ -130,7 +137,7 @@ func (f *feeder) deliver(s stretch) {
 		if f.running.Err() != nil || !f.options.RawFeed && !f.judge(&news) || !f.call(&news) {
 			return
 		}
-		for len(f.feed) > 0 && len(f.owed.stretches)+len(s.news) > 1 { // the loop waits only for a feed that is owed nothing else
+		for len(f.feed) > 0 && (len(f.owed.stretches)+len(s.news) > 1 || f.losing > mostLosing) {
 			f.owe(<-f.feed)
 		}
 	}
@@ -164,7 +171,9 @@ func (f *feeder) judge(news *News) bool {
 // call gives news to Options.Feed, and reports whether that wants the next.
 func (f *feeder) call(news *News) bool {
 	news.OpenMemo = f.OpenMemo
+	began, logged := time.Now(), news.Update.Header.Time
 	err := f.options.Feed(news)
+	f.losing, f.fed = min(max(f.losing+2*time.Since(began)-time.Duration(max(logged-f.fed, 0)), 0), 2*mostLosing), logged
 	if rewind, rewinds := errors.AsType[*Rewind](err); rewinds {
 		f.rewinds++
 		f.owed.clear()

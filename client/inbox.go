@@ -196,6 +196,7 @@ func (b *inbox) turns() int {
 func (b *inbox) swap(used mail) (oldest mail) {
 	const mostSpare = 4
 	clear(used.submissions)
+	clear(used.entries)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if used.entries != nil && len(b.spare) < mostSpare {
@@ -213,6 +214,12 @@ func (b *inbox) swap(used mail) (oldest mail) {
 	default:
 	}
 	return oldest
+}
+
+func (b *inbox) trim() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spare = nil
 }
 
 // release notes that entries have been answered. Oldest is the first submission that the loop has left, if it has any.

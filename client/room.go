@@ -48,6 +48,15 @@ func (r room) patience() time.Duration {
 
 // bulk returns the bound on one Backlog's memos and profiles.
 func (r room) bulk() int64 {
-	logged := float64(r.quota) * min(max(r.transit, shortestTransit), longestTransit).Seconds()
-	return int64(min(max(logged, usualBulk), mostBulk))
+	return min(max(r.loggedIn(min(max(r.transit, shortestTransit), longestTransit)), usualBulk), mostBulk)
+}
+
+func (r room) loggedIn(d time.Duration) int64 { return int64(float64(r.quota) * d.Seconds()) }
+
+// Carrying returns how many bytes of entries the processor's quota lets be on their way into the log at once, going by the time that the
+// log lately takes over a bundle. A caller that bounds its own unanswered work should allow for so much. It is zero until that time is known.
+func (c *Client) Carrying() int64 {
+	c.inbox.mu.Lock()
+	defer c.inbox.mu.Unlock()
+	return c.inbox.room.loggedIn(c.inbox.room.transit)
 }

@@ -1,17 +1,18 @@
 package client
 
 import (
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // The preset for instant payments lets one payer send more than a gateway's history was measured to take. The loop that gives each
-// block to the feed also sends and answers the payee's own payments, so those wait for as long as it is late.
+// block to the feed also sends and answers the payee's own payments, so those would wait for as long as it was late.
 func TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork(t *testing.T) {
 	const sent, stored = 900_000, 750_000 // a second
 	const blockEvery, blocks = 50 * time.Millisecond, 2400
@@ -38,5 +39,43 @@ func TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork(t *testing.T) {
 			late = max(late, time.Since(due))
 		}
 	})
-	expected.Require(t, late <= time.Second, "after %v of simulated time the loop was %v behind the log", blocks*blockEvery, late)
+	if late > time.Second {
+		t.Errorf("after %v of simulated time the loop was %v behind the log", blocks*blockEvery, late)
+	}
+}
+
+// Otherwise a client that learns a long log would read most of it twice.
+func TestTheLoopWaitsOnlyForAFeedThatGainsOnTheLog(t *testing.T) {
+	const blockEvery, blocks = 50 * time.Millisecond, 1000
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			gains, takes := seed%2 == 0, 1+time.Duration(rand.New(rand.NewPCG(seed, 0)).Int64N(int64(blockEvery/2)))
+			if !gains {
+				takes = blockEvery + 40*takes
+			}
+			l, fed := &loop{Client: idleClient(t)}, atomic.Uint64{}
+			l.options.RawFeed = true
+			l.options.Feed = func(n *News) error {
+				if time.Sleep(takes); n.Cursor.Height != fed.Add(1) {
+					t.Errorf("seed %d: block %d is out of order", seed, n.Cursor.Height)
+				}
+				return nil
+			}
+			var feeding sync.WaitGroup
+			feeding.Go(newFeeder(l.Client, newMemoryIndex()).run)
+			t.Cleanup(feeding.Wait)
+			for height := range uint64(blocks) {
+				news := News{Update: new(proof.Update)}
+				news.Cursor.Height, news.Update.Header.Time = height+1, int64(height)*int64(blockEvery)
+				l.offer(delivery{news: news})
+			}
+			if waited := blocks-fed.Load() <= feedBacklog+2; waited != gains {
+				t.Errorf("seed %d: the loop is done when a feed of %v a block has had %d", seed, takes, fed.Load())
+			}
+			time.Sleep(blocks * takes)
+			if synctest.Wait(); fed.Load() != blocks {
+				t.Errorf("seed %d: the feed has had only %d blocks", seed, fed.Load())
+			}
+		})
+	}
 }

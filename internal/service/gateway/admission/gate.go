@@ -83,6 +83,9 @@ func NewGate(set *tokens.Set, limit int, noteBehind func(*api.Problem) *api.Prob
 	}
 }
 
+// Follow has the bounds on bytes follow how many the log can carry at a time, which Client.Carrying gives. Call it before serving.
+func (g *Gate) Follow(carrying func() int64) { g.pool.carrying = carrying }
+
 // Note is for http.Server.ConnState.
 func (g *Gate) Note(c net.Conn, state http.ConnState) {
 	if state == http.StateNew {

@@ -80,7 +80,8 @@ func defaultLimits(connections int) Limits {
 
 // Pool is what the tokens share. It is safe for concurrent use, and so are its shares.
 type Pool struct {
-	limits Limits
+	limits   Limits
+	carrying func() int64 // see Gate.Follow
 
 	mu   sync.Mutex
 	free [resources]int64
@@ -88,7 +89,7 @@ type Pool struct {
 
 // NewPool returns a pool of which nothing is taken.
 func NewPool(limits Limits) *Pool {
-	p := &Pool{limits: limits}
+	p := &Pool{limits: limits, carrying: func() int64 { return 0 }}
 	for what, limit := range limits {
 		p.free[what] = cmp.Or(limit.All, math.MaxInt64)
 	}
@@ -118,6 +119,15 @@ func (p *Pool) NewShare(name string) *Share {
 		s.room[what] = semaphore.NewWeighted(cmp.Or(limit.Each, math.MaxInt64))
 	}
 	return s
+}
+
+// The bounds on bytes that await answers suit a log that carries up to usualCarried at a time. If it carries more, since it is slow or
+// the quota is large, bytes count for less, down to one part in mostStretch. Otherwise those bounds would cap the rate.
+const usualCarried, mostStretch = 16 << 20, 2
+
+// Weigh returns for how much some bytes count at present, if they are held until they are answered.
+func (s *Share) Weigh(bytes int64) int64 {
+	return bytes * usualCarried / min(max(s.pool.carrying(), usualCarried), mostStretch*usualCarried)
 }
 
 // Take takes n of a resource, or refuses at once.

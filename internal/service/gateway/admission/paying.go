@@ -14,6 +14,7 @@ func Paying(ctx context.Context, size int64) (done func(), p *api.Problem) {
 	if size > smallBody {
 		size += size / 2 // so that they fill no more than 43 of the 48 MiB of BodyBytes, for which others would wait in line
 	}
+	size = s.of.Weigh(size)
 	if p = s.of.Take(Payments, 1); p == nil {
 		if p = s.of.Take(PaymentBytes, size); p == nil {
 			return func() { s.of.GiveBack(PaymentBytes, size); s.of.GiveBack(Payments, 1) }, nil

@@ -45,10 +45,10 @@ func Receive[T any](ctx context.Context, in *call.Upload, parse func(io.Reader) 
 	defer who.GiveBack(Uploads, 1)
 	body := &chargedBody{Reader: http.MaxBytesReader(nil, r.Body, api.MaxBody), who: who.Share}
 	if size := r.ContentLength; size > smallBody {
-		if p := who.awaitUntil(ctx, last, BodyBytes, size); p != nil {
+		body.covered, body.taken = size, who.Weigh(size)
+		if p := who.awaitUntil(ctx, last, BodyBytes, body.taken); p != nil {
 			return value, p
 		}
-		body.taken = size
 	}
 	text := spareBodies.Get().(*bytes.Buffer)
 	defer func() {
@@ -93,16 +93,18 @@ func (b failedBody) Read([]byte) (int, error) { return 0, b.err }
 // chargedBody takes BodyBytes as a large body that has stated no length arrives. It never waits, since several would wait for one another.
 type chargedBody struct {
 	io.Reader
-	who         *Share
-	read, taken int64
-	refusal     *api.Problem
+	who           *Share
+	read, covered int64 // bytes
+	taken         int64 // for those that are covered
+	refusal       *api.Problem
 }
 
 func (b *chargedBody) Read(into []byte) (int, error) {
 	n, err := b.Reader.Read(into[:min(len(into), smallBody)])
-	if b.read += int64(n); b.refusal == nil && b.read > max(smallBody, b.taken) {
-		if b.refusal = b.who.Take(BodyBytes, b.read-b.taken); b.refusal == nil {
-			b.taken = b.read
+	if b.read += int64(n); b.refusal == nil && b.read > max(smallBody, b.covered) {
+		more := b.who.Weigh(b.read - b.covered)
+		if b.refusal = b.who.Take(BodyBytes, more); b.refusal == nil {
+			b.covered, b.taken = b.read, b.taken+more
 		}
 	}
 	if b.refusal != nil {

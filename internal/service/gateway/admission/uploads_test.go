@@ -86,3 +86,31 @@ func TestABodyWithoutALengthCountsOnlyAsItArrives(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRoomForBodiesFollowsWhatTheLogCarries(t *testing.T) {
+	for carrying, want := range map[int64]int{0: 6, usualCarried: 6, usualCarried * 4 / 3: 8, 1 << 40: 12} {
+		for _, stated := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				pool, body, taken := NewPool(defaultLimits(100)), make([]byte, api.MaxBody/2-1<<10), 0
+				pool.carrying = func() int64 { return carrying }
+				who := &caller{Share: pool.NewShare("payer")}
+				ctx, answer := context.WithCancel(context.WithValue(t.Context(), callerKey{}, who))
+				for range 16 {
+					var in call.Upload
+					if in.Request = httptest.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body)); !stated {
+						in.Request.ContentLength = -1
+					}
+					_, _ = Receive(ctx, &in, func(io.Reader) (any, *api.Problem) {
+						taken++
+						return nil, call.TooLarge()
+					})
+				}
+				pool.carrying = func() int64 { return 0 }
+				answer()
+				if synctest.Wait(); taken != want || who.held[BodyBytes] != 0 {
+					t.Errorf("with %d carried, %d are taken, and %d bytes are not given back", carrying, taken, who.held[BodyBytes])
+				}
+			})
+		}
+	}
+}

@@ -136,9 +136,6 @@ func (f *Form) At(i int, name string) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s[%d].%s", f.list, i, name), ".")
 }
 
-// usualEntryBytes is a little less than a transfer takes in JSON.
-const usualEntryBytes = 80
-
 // Lists of drafts, all zero, and decoders are used again.
 var (
 	spareDrafts   = sync.Pool{New: func() any { return new([]Draft) }}
@@ -153,7 +150,7 @@ func Release(drafts []Draft) {
 
 // Read returns the entries of a body. Its length, which need not be known, saves growing the list.
 func (f *Form) Read(body io.Reader, length int64) (entries []Draft, p *api.Problem) {
-	entries = slices.Grow(*spareDrafts.Get().(*[]Draft), int(min(max(length, 0)/usualEntryBytes, api.MaxEntries)))
+	entries = *spareDrafts.Get().(*[]Draft)
 	r := newReader(body)
 	defer r.release()
 	if p := r.expect('{', `an object, such as {"`+f.list+`": [...]}`); p != nil {
@@ -165,7 +162,7 @@ func (f *Form) Read(body io.Reader, length int64) (entries []Draft, p *api.Probl
 		} else if name.String() != f.list {
 			return nil, unknownField(name.String(), f.list)
 		}
-		if entries, p = f.readList(r, entries); p != nil {
+		if entries, p = f.readList(r, entries, length); p != nil {
 			return nil, p
 		}
 	}
@@ -178,7 +175,7 @@ func (f *Form) Read(body io.Reader, length int64) (entries []Draft, p *api.Probl
 	return entries, nil
 }
 
-func (f *Form) readList(r reader, entries []Draft) (_ []Draft, p *api.Problem) {
+func (f *Form) readList(r reader, entries []Draft, length int64) (_ []Draft, p *api.Problem) {
 	if p := r.expect('[', "a list"); p != nil {
 		return nil, p.At(f.list)
 	}
@@ -186,6 +183,9 @@ func (f *Form) readList(r reader, entries []Draft) (_ []Draft, p *api.Problem) {
 		if i == api.MaxEntries {
 			return nil, api.Problemf(api.TooLarge,
 				"a request holds at most %d entries; split it", api.MaxEntries).At(f.list)
+		}
+		if i > 0 && i == cap(entries) { // the rest are taken to be a little shorter than those so far
+			entries = slices.Grow(entries, int(min(max(length*int64(i)*9/8/r.decoder.InputOffset(), int64(i)), api.MaxEntries))-i)
 		}
 		entries = append(entries, Draft{Entry: ledger.Entry{Kind: f.Kind}})
 		if p := r.entry(&entries[i], f.fields); p != nil {

@@ -151,10 +151,11 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		}
 		defer done()
 	}
-	if p := who.Take(admission.MessageBytes, size); p != nil {
+	weight := who.Weigh(size)
+	if p := who.Take(admission.MessageBytes, weight); p != nil {
 		return nil, p
 	}
-	defer who.GiveBack(admission.MessageBytes, size)
+	defer who.GiveBack(admission.MessageBytes, weight)
 	now, err := s.awaitMessageTime(ctx, who, data) // holds lapse by the log's clock, and not by this machine's
 	if err != nil {
 		return nil, err

@@ -38,7 +38,10 @@ func (s *Service) Submitter(f *forms.Form) func(context.Context, *Submission) (*
 			return nil, p
 		}
 		entries, keysAsGiven := slices.Grow(*spareEntries.Get().(*[]ledger.Entry), len(drafts))[:len(drafts)], make([]string, len(drafts))
-		defer spareEntries.Put(new(entries[:0]))
+		defer func() {
+			clear(entries) // or their memos would be kept
+			spareEntries.Put(new(entries[:0]))
+		}()
 		for i := range drafts {
 			entries[i], keysAsGiven[i] = drafts[i].Entry, drafts[i].KeyAsGiven
 			// The gateway cannot judge a roll call, since it knows nothing of the pending amendments that this one may follow.

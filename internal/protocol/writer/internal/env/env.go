@@ -116,6 +116,9 @@ func (e *Env) Secret() (secret [32]byte) {
 	return secret
 }
 
+// Trim lets go of the buffers for answers.
+func (e *Env) Trim() { e.spare, e.Out.Answers = nil, append([]Answer(nil), e.Out.Answers...) }
+
 // RoomFor makes room for n more elements in one step. Append grows a long slice by a quarter at a time, so
 // the first burst would copy it again and again, into fresh pages, while its answers wait.
 func RoomFor[T any](s []T, n int) []T {

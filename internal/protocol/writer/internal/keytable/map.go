@@ -92,6 +92,17 @@ func (m *Map[V]) Remove(keys []ledger.Key) {
 	}
 }
 
+// Trim gives up the spare room of a map that is mostly empty.
+func (m *Map[V]) Trim() {
+	if m.Len() < len(m.slots)/8 {
+		small := Map[V]{salt: m.salt}
+		for key, value := range m.All {
+			small.Add(key, value)
+		}
+		*m = small
+	}
+}
+
 // All yields every key with its value, in no particular order.
 func (m *Map[V]) All(yield func(ledger.Key, V) bool) {
 	for _, cell := range m.table.cells {
