@@ -6,10 +6,11 @@ Date: 2027-01-10. Commit: 9560faa2. Status: current.
 
 **Cause.** Without a saved state the run starts afresh, and a success deletes the copy of the earlier export, whatever that has.
 
-**Fix.** A copy of a raw log that begins with the same block and then has another is kept with its seals, and named in a warning. A copy of another stretch is still deleted, or programs that use one file for many would fail at the seventeenth.
+**Fix.** A copy of a raw log is deleted only if the new export or a source has its last whole block, which proves all before it, or if it begins at another network's genesis. Otherwise it is kept with its seals, and named in a warning.
 
-**Test.** `TestAFreshAuditKeepsTheBlocksThatAnOrderGaveUp` draws the order's height and the new log's length, and fails without it.
+**The first fix** compared the two files from their starts. It still deleted a copy that began with a lost block or had a damaged length, and any lost blocks if the fresh audit ended before them. That is so for every audit of a restored fleet that has no order yet.
+Keeping every longer copy would have made programs that use one file for many stretches fail at the seventeenth, so the sources are asked.
 
-**Cost.** A fresh audit reads the copy and its export once more. It also keeps a copy that differs only by damage.
+**Tests.** `TestAFreshAuditKeepsTheBlocksThatAnOrderGaveUp` draws the order's height and the new log's length. `TestAFreshAuditDeletesOnlyACopyWhoseBlocksTheLogHas` also draws the copy's start, its damage and the audit's end, and fails with the first fix.
 
-**What remains.** A copy whose first block is itself a lost one, or whose lengths are damaged before the logs part, is deleted as before. So are lost blocks if the fresh audit ends at the order's block or earlier.
+**Cost.** A fresh audit reads the start of each record of both files, and may wait up to 10 s for one more block. It keeps the copy if no source gives that.

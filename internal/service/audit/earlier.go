@@ -1,9 +1,8 @@
 package audit
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,9 +10,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // An audit that starts afresh writes over the last exports, which may be the only copy of the log. So it keeps copies until it has
@@ -100,48 +100,87 @@ func copyOver(to, from string) error {
 	return errors.Join(err, target.Sync(), target.Close())
 }
 
-// otherLogs returns the copies of the raw log, with their seals, that begin as it does and then part from it.
-// A restart order has given up their later blocks, so nobody else need have those.
-func (f Files) otherLogs() (copies []string) {
+// irreplaceable returns the copies of the raw log, with their seals, that may have the only copy of a block. A restart order may have
+// given it up, or the fleet may have been restored from before it.
+func (a *auditor) irreplaceable(ctx context.Context) (copies []string) {
+	f := a.Files
 	if !slices.Contains(f.copied(), f.Raw) {
 		return nil
 	}
 	for n := 1; n <= maxCopies; n++ {
-		if earlier := numbered(f.Raw, n); parts(earlier, f.Raw) {
+		earlier := numbered(f.Raw, n)
+		if first, last, err := endsOf(earlier); !errors.Is(err, os.ErrNotExist) && (err != nil || last != nil && !a.isForeign(first) && !a.logHas(ctx, last)) {
 			copies = append(copies, earlier, numbered(SealsOf(f.Raw), n))
 		}
 	}
 	return copies
 }
 
-// parts reports whether a copy has a raw log's first record and, before either ends, another. One that cannot be read may have.
-func parts(earlier, raw string) bool {
-	var logs [2]io.Reader
-	for i, path := range []string{earlier, raw} {
-		file, err := os.Open(path)
-		if err != nil {
-			return i > 0 || !errors.Is(err, os.ErrNotExist)
+// endsOf returns the lowest and the highest header of a raw log, whatever is damaged between them. They are nil if it has none.
+func endsOf(path string) (first, last *proof.Header, err error) {
+	err = withRecords(path, func(r *records) {
+		for i := 0; i < len(r.sites) && first == nil; i++ {
+			if b := r.at(r.sites[i]); b != nil {
+				first = &b.Header
+			}
 		}
-		defer file.Close()
-		logs[i] = bufio.NewReader(file)
-	}
-	for first := true; ; first = false {
-		was, err1 := readRecord(logs[0])
-		is, err2 := readRecord(logs[1])
-		if err := cmp.Or(err1, err2); err != nil {
-			return !errors.Is(err, io.EOF) && !errors.Is(err, canon.ErrMalformed)
-		} else if !bytes.Equal(was, is) {
-			return !first
+		for i := len(r.sites) - 1; i >= 0 && last == nil; i-- {
+			if b := r.at(r.sites[i]); b != nil {
+				last = &b.Header
+			}
 		}
-	}
+	})
+	return first, last, err
 }
 
-// settleEarlier drops the copies after a success, unless they are of another log, or a follower was ended before it had come as far.
+func withRecords(path string, use func(*records)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	r := records{decode: decodeCanonical}
+	if err = r.open(file); err == nil {
+		use(&r)
+	}
+	return err
+}
+
+// isForeign reports whether a raw log's first header shows it to be another network's.
+func (a *auditor) isForeign(first *proof.Header) bool {
+	return first.Height == 1 && first.Previous != a.founding.Network && first.Roster != a.founding.Network
+}
+
+// askPatience bounds the wait for a block outside the stretch that was audited.
+const askPatience = 10 * time.Second
+
+// logHas reports whether the new export or a source shows a header, and so all before it, to be of the log.
+func (a *auditor) logHas(ctx context.Context, h *proof.Header) bool {
+	var b *proof.Block
+	_ = withRecords(a.Files.Raw, func(r *records) { b, _ = r.read(h.Height, nil) })
+	if b != nil {
+		return b.Header.Hash() == h.Hash()
+	} else if _, givenUp := h.GivenUp(cmp.Or(a.Trust.Roster, a.founding)); givenUp {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	return slices.ContainsFunc(a.Sources, func(s Source) bool {
+		if end, err := s.Height(ctx); err != nil || end == Unknown || end < h.Height {
+			return false
+		}
+		b, err := s.Block(ctx, h.Height)
+		return err == nil && b.Header.Hash() == h.Hash()
+	})
+}
+
+// settleEarlier drops the copies after a success, unless they are irreplaceable, or a follower was ended before it had come as far.
 // After a failure it puts back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
-func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (warnings []string, failures error) {
+func (a *auditor) settleEarlier(ctx context.Context, succeeded bool) (warnings []string, failures error) {
+	o, own := &a.Options, a.exports.copies
 	var others []string
 	if succeeded {
-		others = o.Files.otherLogs()
+		others = a.irreplaceable(ctx)
 	}
 	for _, path := range o.Files.copied() {
 		for n := 1; n <= maxCopies; n++ {
@@ -157,7 +196,7 @@ func (o *Options) settleEarlier(succeeded bool, own map[string]bool) (warnings [
 			case !succeeded:
 				err = fmt.Errorf("the earlier export is kept in %s", earlier)
 			case slices.Contains(others, earlier):
-				warnings = append(warnings, earlier+" is kept, since it has other blocks than the log, as after a restart order")
+				warnings = append(warnings, earlier+" is kept, since it has blocks that the log was not shown to have, as after a disaster")
 				continue
 			case o.Follow && shorter:
 				continue

@@ -225,9 +225,9 @@ func TestOlderProgressIsNotSparedWhatALaterRunSent(t *testing.T) {
 func TestAPipeHasNoCopyToDelete(t *testing.T) {
 	t.Chdir(t.TempDir())
 	write(t, "y.before-audit", "the input")
-	o := Options{Files: Files{History: "y"}}
+	a := auditor{Options: Options{Files: Files{History: "y"}}, exports: new(exports)}
 	made := syscall.Mkfifo("y", 0o600)
-	_, settling := o.settleEarlier(true, nil)
+	_, settling := a.settleEarlier(t.Context(), true)
 	if err := errors.Join(made, settling); err != nil {
 		t.Fatal(err)
 	}

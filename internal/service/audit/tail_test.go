@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -184,6 +185,48 @@ func TestAFreshAuditKeepsTheBlocksThatAnOrderGaveUp(t *testing.T) {
 				if !strings.Contains(fmt.Sprint(report.Warnings), copied) || read(t, copied) != raw || read(t, earlierOf(SealsOf(o.Files.Raw))) != seals {
 					t.Errorf("the copy has changed, or the warnings %q do not name it", report.Warnings)
 				}
+			}
+		})
+	}
+}
+
+// The earlier export may lack its start, or be damaged. The fresh audit is of a restored fleet, with or without an order, and ends anywhere.
+func TestAFreshAuditDeletesOnlyACopyWhoseBlocksTheLogHas(t *testing.T) {
+	s := history(testnet.Shape{}, 20)
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, o := rand.New(rand.NewPCG(seed, 1162)), options(s)
+			o.Files = filesIn(t.TempDir())
+			run(t, o)
+			raw := []byte(read(t, o.Files.Raw))
+			for range random.IntN(2) * random.IntN(19) {
+				raw = raw[lengthBytes+binary.BigEndian.Uint32(raw):]
+			}
+			if first := lengthBytes + int(binary.BigEndian.Uint32(raw)); first < len(raw) && random.IntN(2) == 0 {
+				raw[random.IntN(lengthBytes)] ^= 0x55
+			}
+			if err := os.WriteFile(o.Files.Raw, raw, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			log, kept, lost := s.Blocks, 1+random.IntN(18), seed%4 != 0
+			if lost {
+				log = s.Blocks[:kept]
+			}
+			if lost && random.IntN(2) == 0 {
+				restarted, _ := s.Restarted(uint64(kept))
+				for range 1 + random.IntN(30) {
+					restarted.Seal()
+				}
+				log = restarted.Blocks
+			}
+			if o.Sources = []Source{memory{"memory", log}}; random.IntN(2) == 0 {
+				o.Until = new(s.Blocks[random.IntN(kept)].Header.Position)
+			}
+			report := run(t, o)
+			left, err := os.ReadFile(earlierOf(o.Files.Raw))
+			if lost != (err == nil) || lost && (string(left) != string(raw) || !strings.Contains(fmt.Sprint(report.Warnings), earlierOf(o.Files.Raw))) {
+				t.Errorf("that blocks are lost is %t, and the copy gives %v, with the warnings %q", lost, err, report.Warnings)
 			}
 		})
 	}
