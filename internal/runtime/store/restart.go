@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -12,7 +13,7 @@ import (
 func (s *Store) VoteUnder(roster *ledger.Roster) error {
 	var order uint64
 	if incarnation := roster.Incarnation(); incarnation != roster.Network {
-		order = binary.BigEndian.Uint64(incarnation[:]) | 1
+		order = orderMark(incarnation)
 	}
 	if order == s.order.value.Load() && !s.order.doubtful() {
 		return nil
@@ -29,6 +30,8 @@ func (s *Store) VoteUnder(roster *ledger.Roster) error {
 	defer s.keeping.Unlock()
 	return s.fail(s.order.replace(order))
 }
+
+func orderMark(incarnation canon.Hash) uint64 { return binary.BigEndian.Uint64(incarnation[:]) | 1 }
 
 // postponeOrder leaves the votes on the disk while their mark cannot be read, since they may be of this order. A new Floor writes the mark.
 func (s *Store) postponeOrder(order uint64) bool {

@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // What the store does when its disk is nearly full.
@@ -64,11 +66,36 @@ func (s *Store) makeRoom(keep time.Duration) error {
 	if err != nil {
 		return s.Err()
 	}
+	newest, err := s.Manifest(held[len(held)-1].Last)
+	if err != nil {
+		return s.Err()
+	}
+	first, known := s.sinceDisaster(newest.Amendments)
+	if !known {
+		s.log.Warn("the disk is nearly full, but nothing is dropped: this folder may have been restored, and others' shares lost; enlarge the disk")
+		return s.Err()
+	}
 	span := shares.Expendable(s, last.Header.Time-int64(keep))
+	span.First = max(span.First, first)
 	doomed := s.blocks.between(span.First, min(span.Last+1, held[0].First))
-	if len(doomed) == 0 {
+	if span.First > span.Last || len(doomed) == 0 {
 		return nil
 	}
 	s.log.Warn("the disk is full, so whole blocks that were shown to be safely coded are dropped", "first", span.First, "last", span.Last)
 	return s.fail(cmp.Or(s.blocks.prune(doomed), s.blocks.dir.sync()))
+}
+
+// sinceDisaster returns the first height for which old claims may still hold. A disaster takes shares, so they say nothing of the
+// blocks that a restart order has kept. A folder that has lost its votes, as any backup has, may be in one that has no order yet.
+func (s *Store) sinceDisaster(amendments []*ledger.Amendment) (first uint64, known bool) {
+	if s.Live().Floor == nil || s.order.doubtful() {
+		return 0, false
+	}
+	var order uint64
+	for _, a := range amendments {
+		if a.IsOrder() {
+			first, order = max(first, a.Restart.Height+1), orderMark(canon.SumOf("amendment", a))
+		}
+	}
+	return first, order == s.order.value.Load()
 }
