@@ -12,6 +12,9 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Test.** `TestValidatorsThatAnOrderMovesGiveTheSharesThatTheyHad` fails without it.
 
-**What remains.** A moved validator writes its new share over the old one. If only just enough shards are left, that can take one before others have copied it.
+**A moved validator wrote over the last shard.** Twins that both decoded the same new shard gave up two different old ones for it. Now a validator first has its old shard shown to it (`shares/handover.go`), by one whose place holds it or by a former holder with a lower ID.
+So the lowest of the former holders lets go last, and the others need not wait. Keeping both shards was not built: it needs a second file for each volume, and twice the disk.
 
-**Expected to fail.** `TestAnOrderThatMovesValidatorsWritesOverNoLastShard` shows blocks that are lost in that way.
+`TestAnOrderThatMovesValidatorsWritesOverNoLastShard` fails without it.
+
+**Cost.** A moved validator fetches two shards of each volume in place of one. It stays incomplete while it has a last shard whose new holders are all down. A liar can show it the shard, and then drop that.

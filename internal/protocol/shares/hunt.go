@@ -63,6 +63,10 @@ func (k *gatherer) newHunt(g *Gathering, index int) *hunt {
 			moved = append(moved, s.id)
 		}
 	}
+	if g.purpose == forHandover {
+		h.stages = []stage{{lane: k.shards, sources: k.others(holders)}, {lane: k.shards, sources: k.elders(moved)}}
+		return h
+	}
 	if slices.Contains(holders, k.Self) || slices.Contains(moved, k.Self) {
 		h.stages = []stage{{}}
 	}
@@ -136,7 +140,7 @@ func (k *gatherer) ask(h *hunt, stage int) {
 			data := m.(*wire.Shard).Data
 			if len(data) == 0 {
 				return fetch.Verdict{}, fetch.ErrUseless
-			} else if !k.take(h.shardName, data, true) {
+			} else if !k.take(h, data, true) {
 				return fetch.Verdict{}, fmt.Errorf("not shard %d of volume %d", h.index, h.volume)
 			}
 			return fetch.Verdict{Bytes: len(data), Done: true}, nil
@@ -166,13 +170,15 @@ func (h *hunt) end() {
 	}
 }
 
-// take gives a true shard to every gathering of its volume.
-func (k *gatherer) take(name shardName, data []byte, fetched bool) (fits bool) {
+// take gives a true shard to every gathering of its volume. But a handover counts only those whom it has asked.
+func (k *gatherer) take(h *hunt, data []byte, fetched bool) (fits bool) {
+	name := h.shardName
 	if !name.fits(data) {
 		return false
 	}
 	for _, g := range k.gatherings {
-		if g.number != name.volume || (g.volume == nil) != isDescriptor(name.index) || g.name(name.index) != name {
+		if g.number != name.volume || (g.volume == nil) != isDescriptor(name.index) || g.name(name.index) != name ||
+			g.purpose == forHandover && !slices.Contains(g.hunts, h) {
 			continue
 		}
 		if g.shards[name.index], g.Fetched = data, g.Fetched+len(data); fetched && g.purpose == forRepair {
@@ -189,6 +195,6 @@ func (k *gatherer) answerOwn(time.Time) bool {
 	}
 	h := k.own[0]
 	h.own, k.own = false, k.own[1:]
-	k.take(h.shardName, k.code.Serve(k.disk, &wire.GetShard{Volume: h.volume, Index: uint16(h.index)}).Data, false)
+	k.take(h, k.code.Serve(k.disk, &wire.GetShard{Volume: h.volume, Index: uint16(h.index)}).Data, false)
 	return true
 }

@@ -260,6 +260,13 @@ func TestAnOrderThatMovesValidatorsWritesOverNoLastShard(t *testing.T) {
 		f.restartLog(placed[:16]...)
 		f.run(15 * time.Second)
 		lost = append(lost, before-salvageable())
+		for _, m := range stay {
+			if s := m.Status(); before == int(kept) && s.Unchecked > 0 {
+				t.Errorf("seed %d: no block was lost, and validator %d is still incomplete: %+v", seed, m.id, s)
+			}
+		}
 	}
-	expected.Require(t, slices.Max(lost) <= 0, "in four runs, %v blocks that the disks had before the order are gone", lost)
+	if slices.Max(lost) > 0 {
+		t.Errorf("in four runs, %v blocks that the disks had before the order are gone", lost)
+	}
 }
