@@ -30,6 +30,7 @@ func TestAnOrderActsOnceAndLosesOnlyWhatItNames(t *testing.T) { draw(t, 1, 4, fo
 func twoDisasters(d *disaster) {
 	survivor, struck := d.Validators[0], d.Validators[1:]
 	for _, v := range struck[1:] {
+		v.Stop()
 		v.Settings = []string{"retention.archives=0,1", "retention.keep=1s", "segment_kib=16"}
 		v.Start()
 	}
