@@ -488,7 +488,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [882: one payer's large file made others' instant payments time out](bug-882-a-large-file-hides-other-payers.md)
 - [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
 - [891: under the instant preset, one payer can stop a payee's own payments (open)](bug-891-a-flood-holds-up-its-payee.md)
-- [894: two files of one restart order split the fleet (open)](bug-894-two-files-of-one-order.md)
+- [894: two files of one restart order split the fleet (partly open)](bug-894-two-files-of-one-order.md)
 - [116: a repair leaves most of its budget unused (open)](bug-116-a-repair-leaves-its-budget-unused.md)
 - [880: slow seals cut the rate, while cores are idle (open)](bug-880-slow-seals-cut-the-rate.md)
 - [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
@@ -497,7 +497,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [887: an audit gives up if every validator needs over 4 s for a coded block (open)](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
 - [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)
-- [1143: a main gateway has no say after its standby has paid (open)](bug-1143-a-main-gateway-had-no-say.md)
+- [1143: a main gateway had no say after its standby had paid](bug-1143-a-main-gateway-had-no-say.md)
 - [1141: an inquiry gave AM04 for a rejected UETR beside a paid TxId](bug-1141-an-inquiry-hid-a-paid-txid.md)
 - [1142: a directory behind a new link passed for one that was written in place](bug-1142-a-new-link-passed-for-a-copied-directory.md)
 - [1140: a resumed audit wrote a restarted log over the lost blocks of its export](bug-1140-resumed-audit-writes-over-lost-blocks.md)
@@ -508,3 +508,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1201: a recall came before its payment](bug-1201-a-recall-came-before-its-payment.md)
 - [1202: an inquiry took a TxId for free while its tagger was still to come](bug-1202-an-inquiry-took-a-txid-for-free.md)
 - [1203: an audit's changes lacked what a restart order put in force](bug-1203-an-audits-changes-lacked-restart-orders.md)
+- [1220: a standby on a copy of the writer's folder consented to a second log](bug-1220-a-copied-folder-counted-as-the-writer.md)

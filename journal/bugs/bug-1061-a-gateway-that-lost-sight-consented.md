@@ -14,4 +14,4 @@ and a list in the restored state would be the snapshot's own claim. It takes hal
 
 **Tests.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter`. `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` is expected to fail.
 
-**Cost.** A processor whose writer is destroyed in a blackout is silent, although its standby survives. So is one whose standby wrote last and was stopped: [1143](bug-1143-a-main-gateway-had-no-say.md).
+**Cost.** A processor whose writer is destroyed in a blackout is silent, although its standby survives. So is one whose standby wrote last and was stopped, for a minute: [1143](bug-1143-a-main-gateway-had-no-say.md).

@@ -1,14 +1,17 @@
-# 1143: a main gateway has no say after its standby has paid (open)
+# 1143: a main gateway had no say after its standby had paid
 
 Date: 2027-01-10. Commit: 412e78cd. Status: current.
 
 **How it showed.** A model that tested the fix of [1061](bug-1061-a-gateway-that-lost-sight-consented.md) had the standby take over once at half of the processors, and then stopped it. The main gateways ran on, and paid nothing further.
 After an ordinary blackout the validators waited for them. 5151f1b8 resumes.
 
-**Cause.** Only a processor's last writer speaks for it. A main gateway takes that place back with its next payment, and until then is a standby.
+**Cause.** Only a processor's last writer speaks for it. A main gateway took that place back with its next payment, and until then was a standby.
 
-**Why it stays.** Such a gateway cannot tell a blackout from being cut off while the last writer goes on, which is how 1061 sealed a second log. This halt loses nothing, and the waiver ends it, so that fix is kept.
+**Fix.** Such a gateway cannot tell a blackout from being cut off while the last writer goes on, so the rule of 1061 stays. Instead a gateway without `--standby` takes the generation back once the other has logged nothing for a minute (`client.Options.Reclaim`).
+The wait doubles each time, up to 64 minutes, and begins afresh when the gateway has work. So a standby that is seldom used is soon left alone, and two main gateways do not swap every minute.
 
-**The fix to try.** Have a gateway that is no standby take the generation back when the last writer has been quiet for a minute. It must not depose a standby that its callers are using.
+**A wrong guess.** At first any bundle that came while the generation was held began the wait afresh. The rival's own swap is one, so two idle gateways swapped every minute.
 
-**Test.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter` requires this silence. It waits only seconds. `TestAMainGatewayVouchesAgainOnceItsStandbyIsLongGone` waits two minutes, and is expected to fail.
+**Cost.** A swap is an entry, and the standby's next payment waits for one more. A blackout within that wait still needs the standby's folder, or the waiver.
+
+**Tests.** `TestAMainGatewayVouchesAgainOnceItsStandbyIsLongGone` and, with whole programs, `TestABlackoutNeedsNoOperatorOnceAStandbyHasPaidAndGone` fail without it. `TestAStandbyThatIsInUseStaysTheWriter` and `TestTwoIdleMainGatewaysTakeTurnsEverMoreRarely` bound it.

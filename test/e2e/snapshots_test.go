@@ -5,8 +5,10 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
@@ -230,5 +232,58 @@ func TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent(t *testing.T) {
 		d.mains[0].Start()
 		time.Sleep(20 * time.Second)
 		expected.Require(t, !d.statuses()[0].Current, "the snapshots have resumed")
+	})
+}
+
+// The standby's folder is a copy of the running main gateway's. It stops as the snapshots are taken, and the main one pays on.
+func TestAStandbyOnACopyOfTheWritersFolderDoesNotConsent(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+		d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1220))}
+		d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+		d.spares = []*memfleet.Gateway{f.Gateway(0, gateway.Config{Standby: true})}
+		d.mustPay("at first", 0)
+		d.spares[0].Wipe()
+		synctest.Wait()
+		if err := os.CopyFS(d.spares[0].DataDir, os.DirFS(d.mains[0].DataDir)); err != nil {
+			t.Fatal(err)
+		}
+		d.spares[0].Start()
+		time.Sleep(10 * time.Second)
+		d.spares[0].Kill()
+		var snapshots []func()
+		for _, v := range f.Validators {
+			snapshots = append(snapshots, v.Snapshot())
+		}
+		d.mustPay("after the snapshots", 0)
+		d.stopAll()
+		for _, restore := range snapshots {
+			restore()
+		}
+		d.startValidators()
+		d.spares[0].Start()
+		time.Sleep(20 * time.Second)
+		if s := d.statuses()[0]; s.Current || s.Waits == nil {
+			t.Errorf("the snapshots have resumed, or wait for nobody: %+v", s)
+		}
+	})
+}
+
+func TestABlackoutNeedsNoOperatorOnceAStandbyHasPaidAndGone(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100 --round=200ms", func(t *testing.T, f *memfleet.Fleet) {
+		d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1143))}
+		d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+		d.mustPay("at first", 0)
+		standby := f.Gateway(0, gateway.Config{Standby: true})
+		if !d.pays(0, standby) {
+			t.Fatal("the standby cannot pay")
+		}
+		standby.Stop()
+		time.Sleep(2 * time.Minute)
+		for _, v := range f.Validators {
+			v.Kill()
+			v.Settings = []string{"waive_silent=false"}
+		}
+		d.startValidators()
+		d.mustPay("after the blackout", 0)
 	})
 }

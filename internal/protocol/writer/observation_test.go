@@ -3,11 +3,11 @@ package writer
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -186,26 +186,48 @@ func TestAShortStallIsShownToAllOfALargeFleetOnlyIfOneHasRestarted(t *testing.T)
 	}
 }
 
+func reclaiming(c *Config) { c.Reclaim = true }
+
 // The standby pays once and is stopped. The main gateway watches the log for minutes, and has nothing to pay.
 func TestAMainGatewayVouchesAgainOnceItsStandbyIsLongGone(t *testing.T) {
-	vouches := func(failsOver bool) bool {
-		w := newWorld(t, testnet.Shape{})
-		start := func() *user { return w.start(withIndex(&keptIndex{MemoryIndex: NewMemoryIndex(1)})) }
-		main := start()
-		main.commit(pay(1, 1))
-		if failsOver {
-			standby := start()
-			standby.commit(pay(2, 1))
-			standby.fatal = errors.New("stopped")
-		}
-		w.run(2 * time.Minute)
-		w.stalled = true
-		w.run(5 * time.Second)
-		word, _ := main.inquire(w.State.Height())
-		return word != nil && word.Time != 0
+	w := newWorld(t, testnet.Shape{})
+	folder := func() func(*Config) { return withIndex(&keptIndex{MemoryIndex: NewMemoryIndex(1)}) }
+	main := w.start(folder(), reclaiming)
+	main.commit(pay(1, 1))
+	standby := w.start(folder())
+	standby.commit(pay(2, 1))
+	standby.fatal = errors.New("stopped")
+	w.run(2 * time.Minute)
+	w.stalled = true
+	w.run(5 * time.Second)
+	if word, _ := main.inquire(w.State.Height()); word == nil || word.Time == 0 {
+		t.Errorf("after a blackout, the processor's only gateway answers %+v", word)
 	}
-	if !vouches(false) {
-		t.Fatal("it does not vouch even without a failover")
+}
+
+func TestAStandbyThatIsInUseStaysTheWriter(t *testing.T) {
+	w, random := newWorld(t, testnet.Shape{}), rand.New(rand.NewPCG(1143, 0))
+	w.start(reclaiming).commit(pay(1, 1))
+	standby := w.start()
+	standby.commit(pay(2, 1))
+	generation := standby.Progress().Generation
+	for key := range uint64(6) {
+		w.run(time.Duration(random.Int64N(int64(55 * time.Second))))
+		standby.commit(pay(3+key, 1))
 	}
-	expected.Require(t, vouches(true), "after a blackout, the processor has no gateway that vouches for the log")
+	if now := standby.Progress().Generation; now != generation {
+		t.Errorf("generation %d has followed its own, %d", now, generation)
+	}
+}
+
+func TestTwoIdleMainGatewaysTakeTurnsEverMoreRarely(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	w.start(reclaiming).commit(pay(1, 1))
+	second := w.start(reclaiming)
+	second.commit(pay(2, 1))
+	generation := second.Progress().Generation
+	w.run(7 * time.Minute)
+	if swaps := second.Progress().Generation - generation; swaps != 4 { // after 1, 2, 4 and 6 minutes
+		t.Errorf("they have swapped %d times", swaps)
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -28,8 +29,9 @@ type SealFile struct {
 	mu     sync.Mutex
 	last   *proof.Sealed
 	seen   writer.Sighting
-	next   int  // the offset of the slot that does not have the highest
-	listed bool // the file's name is known to be durable
+	origin []byte // of the folder
+	next   int    // the offset of the slot that does not have the highest
+	listed bool   // the file's name is known to be durable
 }
 
 // OpenSeal reads a seal's file. One that is missing, torn or of another network holds none.
@@ -61,10 +63,14 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 }
 
 // parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
+// A copy of the writer's folder has seen what that had. But the original may go on writing, so the generation is not the copy's.
 func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting) {
 	record := f.record(s)
 	if _, err := binary.Decode(slot[len(record):], binary.BigEndian, &seen); err != nil || !bytes.HasPrefix(slot, withSighting(record, seen)) {
 		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}
+	}
+	if !stamp.IsOrigin(filepath.Dir(f.path), slot[len(withSighting(record, seen)):]) {
+		seen.Generation = 0
 	}
 	return seen
 }
@@ -130,14 +136,17 @@ func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	return nil
 }
 
-// write opens the file each time, so that it comes back if it is deleted.
+// write adds the folder's origin to a record. It opens the file each time, so that it comes back if it is deleted.
 func (f *SealFile) write(record []byte) error {
 	_, missing := os.Stat(f.path)
+	if !f.listed || missing != nil {
+		f.origin, _ = stamp.Origin(filepath.Dir(f.path)) // a folder that cannot be told will count as a copy
+	}
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600) // a whole sync would wait for other files' writes
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(record, int64(f.next))
+	_, err = file.WriteAt(append(record, f.origin...), int64(f.next))
 	if err = errors.Join(err, file.Close()); err != nil || f.listed && missing == nil {
 		return err
 	}

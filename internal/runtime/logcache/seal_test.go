@@ -91,3 +91,22 @@ func TestASightingIsKeptWithItsSeal(t *testing.T) {
 		t.Errorf("a seal by itself vouches for %+v", seen)
 	}
 }
+
+func TestACopyOfTheWritersFolderDoesNotHoldItsGeneration(t *testing.T) {
+	original, copied, fleet := t.TempDir(), t.TempDir(), testnet.New(testnet.Shape{}).Sealer()
+	open := func(folder string) *SealFile {
+		f, err := OpenSeal(filepath.Join(folder, "seal"), fleet.Network.Roster.Network)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	f := open(original)
+	f.NoteSighting(writer.Sighting{Height: 1, Time: 2, Generation: 3})
+	if err := errors.Join(f.KeepSeal(&fleet.Seal().Sealed), os.CopyFS(copied, os.DirFS(original))); err != nil {
+		t.Fatal(err)
+	}
+	if own, other := open(original).LastSighting(), open(copied).LastSighting(); own.Generation != 3 || other != (writer.Sighting{Height: 1, Time: 2}) {
+		t.Errorf("the folder has %+v, and its copy %+v", own, other)
+	}
+}

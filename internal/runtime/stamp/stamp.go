@@ -9,6 +9,7 @@
 package stamp
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -96,4 +97,16 @@ func Adopt(folder string, validator ledger.ValidatorID) error {
 		return err
 	}
 	return errors.Join(noteUntrailed(folder), put(folder, s.validator, s.run))
+}
+
+// Origin returns bytes by which IsOrigin tells a folder from its copies.
+func Origin(folder string) ([]byte, error) {
+	id, err := identityOf(folder)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.inode), id.born), err
+}
+
+// IsOrigin reports whether some bytes are known to begin with a folder's Origin.
+func IsOrigin(folder string, origin []byte) bool {
+	id, err := identityOf(folder)
+	return err == nil && len(origin) >= 16 && id.is(identity{binary.BigEndian.Uint64(origin), binary.BigEndian.Uint64(origin[8:])})
 }

@@ -46,6 +46,11 @@ type Generation struct {
 	rivalAt   uint64 // the height of its swap
 	notBelow  uint64
 	notBefore time.Time
+
+	// See reclaim.
+	rivalled bool  // the last swap was another's
+	busyAt   int64 // the log's time at the processor's last bundle
+	reclaims int   // since this Writer last had work
 }
 
 // NewGeneration returns a Generation that is not held.
@@ -111,6 +116,7 @@ func (c *Generation) Step() {
 	at := c.head.Cursor()
 	c.env.Check(!c.held || c.swap.ID.Generation == at.Tip.Generation, "a generation that is held is the latest")
 	c.wanted = c.wanted && !c.held // not sooner, or a generation that is won and lost at once would go unseen
+	c.reclaim()
 	if c.signer != nil || !c.Wanted() || !c.head.Current() || !c.routes.known() || at.Height < c.notBelow {
 		return
 	}
@@ -121,6 +127,22 @@ func (c *Generation) Step() {
 		c.notBelow, c.lost = 0, false
 	}
 	c.sendSwap()
+}
+
+// Only the last writer can vouch for the log after a blackout, and it may have been stopped. So a Writer with Config.Reclaim takes the
+// generation back from one that has been quiet. It waits twice as long each time, since the other may be in use, or do the same.
+const reclaimAfter, mostDoublings = time.Minute, 6
+
+func (c *Generation) reclaim() {
+	if c.held && c.pending.HasWork() {
+		c.reclaims = 0
+	}
+	if !c.env.Config.Reclaim || !c.rivalled || !c.StandsBy() || !c.head.Current() {
+		return
+	}
+	if quiet := time.Duration(c.head.Cursor().Time - c.busyAt); quiet >= reclaimAfter<<c.reclaims && c.LongTerm() != nil {
+		c.wanted, c.reclaims = true, min(c.reclaims+1, mostDoublings)
+	}
 }
 
 // Renew takes the next generation even if the present one is held. That goes on for as long as the long-term key cannot sign.
@@ -159,7 +181,8 @@ func (c *Generation) sendSwap() {
 
 // OnSwap handles a logged swap, whoever sent it.
 func (c *Generation) OnSwap(swap *ledger.Bundle) {
-	if c.signer != nil && swap.Label == c.swap.Label {
+	c.busyAt, c.rivalled = c.head.Cursor().Time, c.signer == nil || swap.Label != c.swap.Label
+	if !c.rivalled {
 		c.held = true
 		c.pending.Recheck()
 		c.pending.Swapped()
@@ -179,6 +202,9 @@ func (c *Generation) OnSwap(swap *ledger.Bundle) {
 
 // OnLogged takes the bytes of the processor's bundles in a block, and lengthens the turn of a rival that is busy.
 func (c *Generation) OnLogged(bytes int) {
+	if bytes > 0 {
+		c.busyAt = c.head.Cursor().Time
+	}
 	if c.notBelow != 0 && c.env.Slowness > 1 && bytes >= UsualPayload {
 		c.notBelow = min(max(c.notBelow, c.head.Cursor().Height+Tenure), c.rivalAt+LongestTenure)
 	}
