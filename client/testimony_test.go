@@ -37,7 +37,7 @@ func TestAContradictedClientStillShowsItsSealToASlowerValidator(t *testing.T) {
 	serve := func(id ledger.ValidatorID) {
 		m := mesh.New(mesh.Options{
 			Self: id, Key: r.Network.Identities[id], Books: r.founding, Listener: r.listeners[id], Link: func(wire.Peer, bool) {},
-			Introduced: func(*wire.Status) *proof.Sealed { heard[id].Store(true); return r.State.Head() },
+			Introduced: func(*wire.Status, mesh.Holder) *proof.Sealed { heard[id].Store(true); return r.State.Head() },
 		})
 		go m.Serve()
 		t.Cleanup(m.Close)

@@ -3,9 +3,9 @@ package main
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
@@ -37,8 +37,18 @@ func TestARemovalThatMayStrandBlocksIsNotApprovedUnchecked(t *testing.T) {
 	propose("harmless.json", founding.Changes{Suspend: []ledger.ProcessorID{1}})
 	check(tidewater("amend", "approve", "harmless.json", "--out", "harmless-approval.json"))
 
-	propose("removal.json", founding.Changes{Remove: n.Roster.Fleet[4:]})
-	err := tidewater("amend", "approve", "removal.json", "--out", "approval.json")
-	_, missing := os.Stat("approval.json")
-	expected.Require(t, err != nil && missing != nil, "an approval to remove 12 of 16 validators is written: %v", missing == nil)
+	for leavers := 1; leavers <= 12; leavers++ {
+		propose("removal.json", founding.Changes{Remove: n.Roster.Fleet[16-leavers:]})
+		approves := func(flags ...string) bool {
+			out := filepath.Join(t.TempDir(), "approval.json")
+			err := tidewater(append([]string{"amend", "approve", "removal.json", "--out", out}, flags...)...)
+			if _, missing := os.Stat(out); (err == nil) != (missing == nil) {
+				t.Errorf("it gives %v, and its file %v", err, missing)
+			}
+			return err == nil
+		}
+		if approves() != (leavers <= ledger.Faults(16)) || approves("--check") || !approves("--accept-risk-of-loss") {
+			t.Errorf("the removal of %d of 16 validators is judged wrongly", leavers)
+		}
+	}
 }

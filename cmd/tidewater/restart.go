@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -23,7 +24,7 @@ func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*le
 	if err != nil {
 		return nil, nil, err
 	}
-	order := &founding.Restart{Now: time.Now(), Opened: map[ledger.ProcessorID]uint32{}}
+	order := &founding.Restart{Now: time.Now(), Opened: map[ledger.ProcessorID]uint32{}, Approvers: c.Approver}
 	for p, counts := range given {
 		count, err := strconv.ParseUint(counts[0], 10, 32)
 		if err != nil || len(counts) > 1 || count > ledger.MaxAccounts {
@@ -31,34 +32,33 @@ func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*le
 		}
 		order.Opened[p] = uint32(count)
 	}
-	roster, last, err := flags.lastKept(ctx)
-	order.Last = last
+	roster, plan, err := flags.lastKept(ctx)
+	order.Last, order.LostKeys = plan.LastSeal, plan.LostKeys
 	return roster, order, err
 }
 
-// lastKept returns a validator's last header, which is not verified yet, and the latest roster that it or the anchor beside genesis knows.
-func (f rosterFlags) lastKept(ctx context.Context) (*ledger.Roster, *proof.Sealed, error) {
+// lastKept returns a validator's plan, whose last header is not verified yet, and the latest roster that it or the anchor beside genesis knows.
+func (f rosterFlags) lastKept(ctx context.Context) (_ *ledger.Roster, plan node.Plan, _ error) {
 	genesis, err := config.LoadGenesis(f.Genesis)
 	if err != nil {
-		return nil, nil, err
+		return nil, plan, err
 	}
 	trust, err := readTrust(genesis, f.Genesis, "")
 	if err != nil {
-		return nil, nil, err
+		return nil, plan, err
 	}
-	var plan node.Plan
 	if err := node.Get(ctx, f.Status, "/plan", &plan); err != nil {
-		return nil, nil, err
+		return nil, plan, err
 	}
 	if plan.LastSeal == nil {
-		return nil, nil, fmt.Errorf("the validator at %s names no last header: it has no block, or its program is too old", f.Status)
+		return nil, plan, fmt.Errorf("the validator at %s names no last header: it has no block, or its program is too old", f.Status)
 	}
 	trust, err = trust.With(keys.BLS, &proof.Anchor{Amendments: slices.Concat(plan.Amendments, plan.Pending, plan.Later)}, time.Now())
 	if err != nil {
-		return nil, nil, fmt.Errorf("the amendments of %s and those of %s: %w; if that anchor has a restart order under which nothing is sealed, "+
+		return nil, plan, fmt.Errorf("the amendments of %s and those of %s: %w; if that anchor has a restart order under which nothing is sealed, "+
 			`see "If the order was wrong" in the operators' guide`, f.Status, anchors.Beside(f.Genesis), err)
 	}
-	return trust.Roster, plan.LastSeal, nil
+	return trust.Roster, plan, nil
 }
 
 type amendOrderCommand struct {
@@ -84,13 +84,20 @@ func (c *amendOrderCommand) Run(out *output) error {
 	if err != nil {
 		return err
 	}
+	warning := ""
+	if len(review.Approvers) == 0 {
+		warning = "\nMake no order from another copy of the proposal: other approvals would give another, and split the fleet."
+		if file, err := os.Lstat(c.Proposal); err != nil || !file.Mode().IsRegular() || founding.Write(c.Proposal, proposal) != nil {
+			warning += " Nor from this one, in which the approvers could not be noted."
+		}
+	}
 	trust := proof.Trust{Roster: ordered, Since: proof.Mark{Height: order.Height, Position: order.Position, Header: order.Header}, AsOf: time.Now()}
 	if err := founding.Write(c.Out, trust.Anchor()); err != nil {
 		return err
 	}
 	return out.print(map[string]any{"file": c.Out, "roster": ordered.Hash, "height": order.Height, "position": order.Position},
-		"%s restarts the log after position %d, with roster %s.\nSend this very file to every operator, who starts its validators with --restart %[1]s.",
-		c.Out, order.Position, ordered.Hash)
+		"%s restarts the log after position %d, with roster %s.\nSend this very file to every operator, who starts its validators with --restart %[1]s.%[4]s",
+		c.Out, order.Position, ordered.Hash, warning)
 }
 
 // order reads the file of --restart, and returns nil if there is none.

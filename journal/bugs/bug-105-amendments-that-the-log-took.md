@@ -40,6 +40,12 @@ No default path gains from it, since every one refuses already.
 
 TestTheLogRemovesMostOfAFleetOnlyIfTheRestHasItsHistory is expected to fail. It shows the log taking the removal of 12 of 16 validators on approvals alone. It does not show the loss of blocks that can follow.
 
-**What is left. Status: open.** That test has since been replaced. Approvers still sign a removal without any word from the fleet, and its submitter alone can override the checks.
-A model that reviewed the design named a fix, which is untried: make the submitter's checks in each `amend approve`.
-`TestARemovalThatMayStrandBlocksIsNotApprovedUnchecked` is expected to fail. That command approves the removal of 12 of 16 validators while none runs. It does not show the loss of blocks either.
+**Approvers now check.** When more validators leave than may be faulty, they may have the only copies of a block. `amend approve` then makes the submitter's check of old blocks through a gateway, or needs its own `--accept-risk-of-loss`.
+With `--check` it makes all the checks, for any change. Making them always was not built: operators' keys are kept off the network, and the documents of 5151f1b8 promise that they can be.
+
+**Cost.** A program that approves so large a removal offline now needs that flag.
+
+**Tests.** `TestARemovalThatMayStrandBlocksIsNotApprovedUnchecked` tries each size of a removal, and `TestTheLogOutlivesTheRemovalOfAllItsArchives` has a real fleet refuse and then allow one.
+
+**What is left. Status: open.** Without `--check`, a submitter can still stop the log, or strand blocks by several smaller removals in a row. Amendments have no dates, so counting leavers across them would send every approver of an old network online.
+`TestRemovalsThatStrandBlocksOnlyTogetherAreChecked` is expected to fail.

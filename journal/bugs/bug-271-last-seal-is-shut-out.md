@@ -26,7 +26,10 @@ But if the scheme had gone on without it, [its checkpoint replaced the accepted 
 **After many amendments.** A certificate has room for 12 KiB of them. With a longer history, half of a survivor's introductions now carry an earlier stretch, and a peer that is not current joins those whose approvals verify: `internal/runtime/node/told.go`.
 The seal still decides. `TestASurvivorTellsALongHistoryInPieces` has a hundred amendments. With sixty, real validators had the last block after 11 s.
 
-**What is left.** It takes the guide's step with an anchor if the survivor has dropped the blocks since. So it does if one amendment alone is too long for a certificate, as with some fifty validators, and no gateway shows it. Each has a case that is expected to fail.
+**After one large amendment.** One that names some fifty validators does not fit in a certificate. The certificate now says so, and a validator that lacks the seal's roster asks for the rest on the same connection, from one stranger at a time.
+Splitting it across introductions was not built: no piece can be verified alone, so any stranger could spoil the whole. `TestASurvivorIsFoundAfterOneLargeAmendment` goes up to the largest that an entry holds.
+
+**What is left.** It takes the guide's step with an anchor if the survivor has dropped the blocks since.
 
 **Tests.** `TestAKeyThatIsNotYetInForceGivesBlocksAndNothingElse`, `TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal` and `TestAValidatorThatHasJoinedSinceIsAskedForBlocks`.
 

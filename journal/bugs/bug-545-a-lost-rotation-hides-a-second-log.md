@@ -34,6 +34,18 @@ A model that checked this named a fix that is untried: validators say only that 
 **Cost.** A contradicted gateway exits 5 s later. A client that has a seal makes two handshakes for each refusal. Strangers can have a validator verify a seal and read two blocks, within a tenth of one thread for all of them.
 The holder of any receipt can now show its seal to a validator that is not current, as only members could.
 
-**The former key can spend again. Status: open.** A restart order trusts the keys of the block that it keeps, so it undoes a rotation in the lost blocks unless its proposer knows of that.
-A model that reviewed the design named a fix, which is untried: have an order suspend each processor that has not confirmed its key.
-`TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder` is expected to fail. The key is refused after its rotation, and pays after the order.
+**The former key could spend again.** A restart order trusts the keys of the block that it keeps, so it undid a rotation in the lost blocks unless its proposer knew of that.
+A client's introduction now names its processor and its present key. A gateway that has kept running still has the former key, and is let in by that, so it introduces itself then too.
+Validators list such keys at `/plan` (`node/lostkeys.go`), and `amend propose --restart` suspends those processors unless it is told otherwise. No format of the log changes.
+
+| Other option | Result |
+|---|---|
+| Suspend each processor that has not confirmed its key, as a model that reviewed the design proposed | Worked through, and not built. A signature confirms nothing, since the thief has that very key. So it takes a person's word for each processor, and every order that follows the guide of 5151f1b8 would suspend them all |
+| Install the later key | A client keeps its seal, but not the path from that to its key. Anyone with a lost receipt could name a key of their own |
+| Have every gateway report how many keys it saw replaced | Not built. It would show a rotation whose own gateways are all gone, but not whose, and needs a new version of the messages |
+
+**Cost.** Whoever has a lost seal can have a proposal suspend any processor. Approvers see that, and `--reinstate` undoes it.
+
+**Still open.** If no gateway that saw the rotation is heard before the proposal, nothing shows it. The thief then does just what the guide has a gateway do that has lost its folder, so only a person can tell them apart.
+
+**Tests.** `TestAnOrderSuspendsTheProcessorsWhoseRotationsAreLost` runs real programs, and `TestOnlyKeysBeyondTheLogCountAsLost` draws its rotations. One case of `TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder` is expected to fail.

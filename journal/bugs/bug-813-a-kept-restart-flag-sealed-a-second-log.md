@@ -26,3 +26,5 @@ That start believes a missing mark only if the trail is there and nothing was do
 **What remains.** An operator who restores an old backup, starts it without the flag and then adds the old order does just what a late operator does. Only the gateways' seals stop that.
 
 **Expected to fail.** `TestAnOldOrderThatIsGivenAgainSealsNoSecondLog` shows the second log that such steps seal.
+
+**An idea that is not built.** Each restoration could draw a nonce, and an order name those of the validators that may begin it. A later restoration has another. But a quorum would have to be running as the order is proposed, where the guide lets operators come late, and the proposer would have to collect all their nonces.

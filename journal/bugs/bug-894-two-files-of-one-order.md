@@ -1,4 +1,4 @@
-# 894: two files of one restart order split the fleet (open)
+# 894: two files of one restart order split the fleet (partly open)
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -8,8 +8,17 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Cause.** `Approved` takes a threshold of whichever approvals it is given (`internal/service/founding/amend.go`). The roster's hash covers those, and votes are signed under that hash.
 
-**Status: open.** So far only the message has changed, which says to send every operator the very same file.
+**Fix.** A proposal names the approvers of its order (`founding/approvers.go`), and `amend order` takes just those. `propose --approver` names them at the start, as the guide now does. Otherwise the first `amend order` writes them into the proposal's file.
 
-**The fix to try.** Have the proposal name its approvers, and take just those.
+| Other option | Why not |
+|---|---|
+| Leave the approvals out of an order's hash | Traced through the code, and not built. Their bytes are also in each checkpoint's manifest and in a coded volume, on which all validators must agree. Leaving them out there too would let a liar pass on false approvals under a true hash |
+| Name the first threshold of operators by default | After a disaster some are missing, and the steps of 5151f1b8 take any threshold |
+| Put the names into the signed terms | It changes the protocol, and still lets one operator make twins by signing twice |
+| Have validators move to the twin with the lower hash | One that has voted cannot, and gateways' anchors would still differ |
 
-**Test.** `TestOneProposalMakesOnlyOneOrder` is expected to fail. Two sets of one proposal's approvals give two orders. It does not run the split fleet.
+**Cost.** If a named operator cannot approve, the order must be proposed again.
+
+**Still open.** Two people who each make an order from their own copy of a proposal that names nobody. The command warns of that.
+
+**Tests.** `TestOneProposalMakesOnlyOneOrder` draws the approvals at hand, and that case of it is expected to fail. `TestAnOrderSuspendsTheProcessorsWhoseRotationsAreLost` runs the command twice.

@@ -64,7 +64,7 @@ func (m *Mesh) admit(tcp net.Conn) error {
 		}
 		return nil, errAbandoned // as are most of those that a thawed validator finds
 	}
-	var introduction *wire.Status
+	var introduction *introduction
 	config.VerifyPeerCertificate = func(offered [][]byte, _ [][]*x509.Certificate) error {
 		introduction = introductionIn(offered[0])
 		return nil

@@ -34,7 +34,7 @@ func TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal(t *testing.T) {
 			introductions := make(chan *wire.Status, 1024)
 			restored, heard := start(Options{
 				Key: f.Identities[0], Books: ledger.NewBooks(f.Roster), Listener: f.listeners[0],
-				Introduced: func(m *wire.Status) *proof.Sealed { introductions <- m; return nil },
+				Introduced: func(m *wire.Status, _ Holder) *proof.Sealed { introductions <- m; return nil },
 			})
 			survivor, asked := start(Options{Self: id, Key: key, Books: sealer.State.Books(), Listener: listener, Head: func() *wire.Status {
 				return &wire.Status{Head: sealer.State.Head(), Amendments: sealer.State.Roster().Amendments}

@@ -108,7 +108,7 @@ func (n *node) routes() http.Handler {
 		return status, nil
 	}))
 	mux.Handle("GET /metrics", rationed(pages, promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{DisableCompression: true})))
-	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.feed.latest().plan(n.shown.Load()), nil })))
+	mux.Handle("GET /plan", rationed(pages, n.show(func() (any, error) { return n.plan(), nil })))
 	mux.Handle("GET /evidence", rationed(pages, n.show(func() (any, error) { return n.evidence.all(n.feed.latest().books.Roster) })))
 	mux.Handle("GET /blocks", rationed(pages, http.HandlerFunc(n.showBlocks)))
 	mux.Handle("GET /headers", n.showHeaders())

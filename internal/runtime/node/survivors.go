@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -14,11 +15,12 @@ import (
 // stranger stands for all diallers whose keys are unknown. Their seals count as a client's, and they share one client's allowance.
 var stranger = wire.Peer{Role: wire.Auditor, ID: math.MaxUint16}
 
-func (n *node) introduced(m *wire.Status) *proof.Sealed {
+func (n *node) introduced(m *wire.Status, holder mesh.Holder) *proof.Sealed {
 	rival, h, size := n.rivalOf(m), n.feed.latest(), len(wire.Append(nil, m))
 	if !h.current {
 		m = n.told.complete(keys.BLS, h.books.Roster, m)
 	}
+	n.lostKeys.hear(keys.BLS, h, m, holder)
 	if rival != nil || !h.current {
 		n.inbox.put(input{from: stranger, message: m, size: size})
 	}

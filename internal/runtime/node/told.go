@@ -16,13 +16,18 @@ import (
 
 // someLatest returns the latest amendments or, about half the time, those up to a random earlier one. Recent ones are likelier to be lacking.
 func someLatest(history []*ledger.Amendment, below func(int) int) []*ledger.Amendment {
-	latest := wire.Latest(history)
+	latest := lastOf(history)
 	short := len(latest) == len(history) && len(canon.Encode(&wire.Status{Amendments: latest})) < mesh.IntroductionBytes*3/4
 	if short || below(2) == 0 {
 		return latest
 	}
 	reach := min(len(history), 4<<below(bits.Len(uint(len(history)))))
-	return wire.Latest(history[:len(history)-below(reach)])
+	return lastOf(history[:len(history)-below(reach)])
+}
+
+// lastOf returns the amendments that stay in a message, or the last alone if that is too long for one.
+func lastOf(history []*ledger.Amendment) []*ledger.Amendment {
+	return history[max(0, len(history)-max(1, len(wire.Latest(history)))):]
 }
 
 // retellAfter, for each amendment, keeps strangers from having a long history verified again and again.

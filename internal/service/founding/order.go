@@ -20,6 +20,29 @@ type Restart struct {
 	Now  time.Time
 	// Opened says how many accounts some processors have opened at most after that header. Any other may have used its whole quota.
 	Opened map[ledger.ProcessorID]uint32
+	// Approvers, if any, are the names of just a threshold of operators.
+	Approvers []string
+	// LostKeys has the keys that processors' gateways say they were given after that header.
+	LostKeys map[ledger.ProcessorID]keys.Public
+}
+
+// Unconfirmed returns the processors whose keys a restart order would set back, and of which the changes say nothing. A former key may
+// have been replaced because it was stolen, so the order suspends them. It does not install the later one, which is only a stranger's word.
+func (c *Changes) Unconfirmed(roster *ledger.Roster) (unconfirmed []ledger.ProcessorID) {
+	if c.Restart == nil {
+		return nil
+	}
+	for _, p := range slices.Sorted(maps.Keys(c.Restart.LostKeys)) {
+		if p.Book() > len(roster.Processors) || roster.Suspended(p) || slices.Contains(c.Suspend, p) || slices.Contains(c.Reinstate, p) {
+			continue
+		}
+		party := roster.Party(p)
+		rekeys := func(m Member) bool { return m.Name == party.Name && (m.Role == Authority) == (p == ledger.Authority) }
+		if party.Key != c.Restart.LostKeys[p] && !slices.ContainsFunc(c.RekeyProcessors, rekeys) {
+			unconfirmed = append(unconfirmed, p)
+		}
+	}
+	return unconfirmed
 }
 
 // mostLeftOut is how many accounts an order leaves out unasked, in all books together. Those take 256 MiB of every validator's memory.
@@ -28,6 +51,9 @@ const mostLeftOut = 1 << 25
 func (r *Restart) addTo(p *Proposal, roster *ledger.Roster) (err error) {
 	a := &p.Amendment
 	if a.Restart, err = orderFor(*r.Last, roster); err != nil {
+		return err
+	}
+	if p.Approvers, err = approversNamed(roster, r.Approvers); err != nil {
 		return err
 	}
 	if p.Last = r.Last; roster.Protocol < ledger.Protocol7 {

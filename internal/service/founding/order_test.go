@@ -1,7 +1,10 @@
 package founding_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,8 +88,9 @@ func TestAnOrderLeavesOutWhatTheQuotasAllowed(t *testing.T) {
 }
 
 // approvedOrder proposes to go on from a log's head, and returns the approval of every operator.
-func approvedOrder(t *testing.T, s *testnet.Sealer) (p *founding.Proposal, approvals []*founding.Approval) {
-	p, err := founding.Propose(s.Network.Roster, founding.Changes{Restart: &founding.Restart{Last: s.State.Head(), Now: testnet.Start}})
+func approvedOrder(t *testing.T, s *testnet.Sealer, order founding.Restart) (p *founding.Proposal, approvals []*founding.Approval) {
+	order.Last, order.Now = s.State.Head(), testnet.Start
+	p, err := founding.Propose(s.Network.Roster, founding.Changes{Restart: &order})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -102,22 +106,6 @@ func approvedOrder(t *testing.T, s *testnet.Sealer) (p *founding.Proposal, appro
 		approvals = append(approvals, approval)
 	}
 	return p, approvals
-}
-
-// Votes are signed under the hash of the order's roster, so validators with different ones cannot make a quorum together.
-func TestOneProposalMakesOnlyOneOrder(t *testing.T) {
-	s := sealedLog()
-	p, approvals := approvedOrder(t, s)
-	orders, threshold := map[canon.Hash]bool{}, int(s.Network.Genesis.Threshold)
-	for _, atHand := range [][]*founding.Approval{approvals, approvals[:threshold], approvals[len(approvals)-threshold:]} {
-		if ordered, err := p.Approved(s.Network.Genesis, atHand); err == nil {
-			orders[ordered.Incarnation()] = true
-		}
-	}
-	if len(orders) == 0 {
-		t.Fatal("all the approvals make no order")
-	}
-	expected.Require(t, len(orders) == 1, "its approvals make %d orders", len(orders))
 }
 
 func TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder(t *testing.T) {
@@ -143,14 +131,113 @@ func TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder(t *testing.T) {
 		t.Fatal("the key has not been replaced")
 	}
 
-	p, approvals := approvedOrder(t, backup)
-	ordered, err := p.Approved(n.Genesis, approvals)
+	paysAfter := func(order founding.Restart) bool {
+		restored := backup.Backup(backup.State.Height())
+		p, approvals := approvedOrder(t, restored, order)
+		ordered, err := p.Approved(n.Genesis, approvals)
+		if err != nil {
+			t.Fatal(err)
+		} else if err := restored.State.Obey(ordered); err != nil {
+			t.Fatal(err)
+		}
+		restored.Seal()
+		return formerKeyPays(restored)
+	}
+	if paysAfter(founding.Restart{LostKeys: map[ledger.ProcessorID]keys.Public{0: s.State.Books().Of(0).Key}}) {
+		t.Error("the former key has paid, although a gateway has told of the later one")
+	}
+	t.Run("no gateway tells of it", func(t *testing.T) { expected.Require(t, !paysAfter(founding.Restart{}), "the former key has paid") })
+}
+
+func TestAnOrderSuspendsOnlyThoseWhoseKeysItWouldSetBack(t *testing.T) {
+	s := sealedLog()
+	roster, other := s.Network.Roster, keys.Generate().Public()
+	changes := founding.Changes{Reinstate: []ledger.ProcessorID{2}, Restart: &founding.Restart{LostKeys: map[ledger.ProcessorID]keys.Public{
+		0: roster.Party(0).Key, 1: other, 2: other, 3: other, ledger.Authority: other,
+	}}}
+	if got := changes.Unconfirmed(roster); !slices.Equal(got, []ledger.ProcessorID{1, ledger.Authority}) {
+		t.Errorf("it suspends %v", got)
+	}
+	changes.RekeyProcessors = []founding.Member{{Role: founding.Processor, Party: roster.Party(1)}}
+	if got := changes.Unconfirmed(roster); !slices.Equal(got, []ledger.ProcessorID{ledger.Authority}) {
+		t.Errorf("with a new key for processor 1, it suspends %v", got)
+	}
+}
+
+// Votes are signed under the hash of the order's roster, so validators with different ones cannot make a quorum together.
+func TestOneProposalMakesOnlyOneOrder(t *testing.T) {
+	s, random := sealedLog(), rand.New(rand.NewPCG(894, 0))
+	g := s.Network.Genesis
+	// orders makes them of random approvals, and at last of all.
+	orders := func(order founding.Restart, fromCopies bool) int {
+		p, approvals := approvedOrder(t, s, order)
+		made, path := map[canon.Hash]bool{}, filepath.Join(t.TempDir(), "proposal.json")
+		for try := range 20 {
+			if try == 0 || !fromCopies {
+				if err := founding.Write(path, p); err != nil {
+					t.Fatal(err)
+				}
+			}
+			var err error
+			if p, err = founding.Read[founding.Proposal](path); err != nil {
+				t.Fatal(err)
+			}
+			random.Shuffle(len(approvals), func(i, j int) { approvals[i], approvals[j] = approvals[j], approvals[i] })
+			atHand := approvals
+			if try < 19 {
+				atHand = approvals[:int(g.Threshold)-random.IntN(2)]
+			}
+			if ordered, err := p.Approved(g, atHand); err == nil {
+				made[ordered.Incarnation()] = true
+			} else if !errors.Is(err, ledger.ErrUnapproved) || try == 19 {
+				t.Fatal(err)
+			}
+		}
+		return len(made)
+	}
+	var names []string
+	for _, operator := range random.Perm(len(g.Operators))[:g.Threshold] {
+		names = append(names, g.Operators[operator].Name)
+	}
+	if named, one := orders(founding.Restart{Approvers: names}, true), orders(founding.Restart{}, false); named != 1 || one != 1 {
+		t.Errorf("copies of a proposal that names its approvers make %d orders, and one file that names none makes %d", named, one)
+	}
+	t.Run("copies that name no approvers", func(t *testing.T) {
+		count := orders(founding.Restart{}, true)
+		expected.Require(t, count == 1, "they make %d orders", count)
+	})
+	for _, wrong := range [][]string{names[1:], append(names[1:len(names):len(names)], names[1]), append(names[1:len(names):len(names)], "nobody")} {
+		if _, err := founding.Propose(s.Network.Roster, founding.Changes{Restart: &founding.Restart{Last: s.State.Head(), Now: testnet.Start, Approvers: wrong}}); err == nil {
+			t.Errorf("the approvers %q are taken", wrong)
+		}
+	}
+}
+
+func TestNothingIsProposedBeyondTheLastAmendment(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Size: 4, BLS: true})
+	roster := n.Roster
+	for range ledger.MaxAmendments {
+		roster = n.Amended(roster, ledger.Amendment{})
+	}
+	if _, err := founding.Propose(roster, founding.Changes{Suspend: []ledger.ProcessorID{1}}); err == nil || !strings.Contains(err.Error(), "the most") {
+		t.Errorf("it gives %v", err)
+	}
+}
+
+// The second proposal may come before the first one's repairs are done, and its submitter can override the check of that.
+func TestRemovalsThatStrandBlocksOnlyTogetherAreChecked(t *testing.T) {
+	n := testnet.New(testnet.Shape{Committees: 1, Reserves: 12, BLS: true})
+	first, err := founding.Propose(n.Roster, founding.Changes{Remove: n.Roster.Fleet[11:]})
 	if err != nil {
 		t.Fatal(err)
-	} else if err := backup.State.Obey(ordered); err != nil {
+	}
+	second, err := founding.Propose(n.Amended(n.Roster, first.Amendment), founding.Changes{Remove: n.Roster.Fleet[8:11]})
+	if err != nil {
 		t.Fatal(err)
 	}
-	backup.Seal()
-	paid := formerKeyPays(backup)
-	expected.Require(t, !paid, "the former key has paid: %v", paid)
+	review, err := second.Review(n.Genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected.Require(t, review.MayStrand(), "8 of 16 validators leave in two steps, and no approver need ask the fleet")
 }

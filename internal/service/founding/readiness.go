@@ -17,6 +17,13 @@ var (
 	ErrLoss  = errors.New("old blocks could be lost")
 )
 
+// MayStrand reports whether so many validators leave that they could have the only copies of a block. None is dropped unless it would
+// outlast as many as may be faulty. A restart order is not judged: its fleet cannot be asked, and no submitter can override anything.
+func (r *Review) MayStrand() bool {
+	leavers := slices.DeleteFunc(slices.Clone(r.Before.Fleet), r.After.Has)
+	return len(leavers) > ledger.Faults(len(r.Before.Fleet)) && r.After.Order().Height == 0
+}
+
 // Readiness judges whether the running fleet can bear an amendment, which no offline review can tell.
 //
 // It goes by validators' own word. One that falsely says that it votes, or holds the log, is among the faulty for whom

@@ -63,7 +63,7 @@ func (c *Changes) changeRules(a *ledger.Amendment, roster *ledger.Roster) error 
 
 // changeProcessors adds the suspensions and the processors' new keys to an amendment.
 func (c *Changes) changeProcessors(a *ledger.Amendment, roster *ledger.Roster) error {
-	for _, p := range c.Suspend {
+	for _, p := range slices.Concat(c.Suspend, c.Unconfirmed(roster)) {
 		if slices.Contains(c.Reinstate, p) {
 			return fmt.Errorf("processor %d cannot be both suspended and reinstated", p)
 		}

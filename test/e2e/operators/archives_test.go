@@ -64,13 +64,16 @@ func TestTheLogOutlivesTheRemovalOfAllItsArchives(t *testing.T) {
 			return strings.Contains(string(log), "pruned a segment")
 		})
 	}
-	removal := c.approve("removal", "--remove", "4", "--remove", "5")
+	removal := c.approveWith([]string{"--accept-risk-of-loss"}, "removal", "--remove", "4", "--remove", "5")
+	approval := []string{"amend", "approve", "--dir", string(c.Dir), "--wait", "2m", removal[6], "--key", c.Dir.OperatorKey(0), "--out", c.path("checked.json")}
 	c.refused(removal, founding.ErrLoss)
+	c.refused(approval, founding.ErrLoss)
 	for id := range 2 {
 		c.Validators[id].Command = keepAll[id]
 		c.Restart(&c.Validators[id].Process)
 	}
 	c.await(0, "start", func(*validator.Status) bool { return true })
+	c.run(approval...).Must(t)
 	c.enact(removal, func() {})
 	c.Wipe(&c.Validators[4].Process)
 	c.Wipe(&c.Validators[5].Process)

@@ -63,6 +63,11 @@ func (c *changer) keygen(operator uint16, role, name string, flags ...string) (k
 
 // approve proposes changes, and returns the command that submits them with just enough approvals.
 func (c *changer) approve(name string, changes ...string) (submit []string) {
+	return c.approveWith(nil, name, changes...)
+}
+
+// approveWith gives each approval some flags.
+func (c *changer) approveWith(flags []string, name string, changes ...string) (submit []string) {
 	proposal := c.path("%s.json", name)
 	c.run(append([]string{"amend", "propose", "--status", c.Validators[0].StatusURL, "--out", proposal}, changes...)...).Must(c.t)
 	c.run("amend", "show", proposal).Must(c.t)
@@ -70,7 +75,7 @@ func (c *changer) approve(name string, changes ...string) (submit []string) {
 	submit = []string{"amend", "submit", "--dir", string(c.Dir), "--wait", "2m", proposal}
 	for operator := range int(c.Genesis.Threshold) {
 		submit = append(submit, c.path("%s-%d.json", name, operator))
-		c.run("amend", "approve", proposal, "--key", c.Dir.OperatorKey(operator), "--out", submit[len(submit)-1]).Must(c.t)
+		c.run(append([]string{"amend", "approve", proposal, "--key", c.Dir.OperatorKey(operator), "--out", submit[len(submit)-1]}, flags...)...).Must(c.t)
 	}
 	return submit
 }
@@ -96,7 +101,7 @@ func (c *changer) refused(submit []string, reason error) {
 	c.t.Helper()
 	e2e.Eventually(c.t, "the refusal", func() bool {
 		result := c.run(append(slices.Clip(submit), "--wait", "1s")...)
-		if !strings.Contains(result.Stderr, "nothing was sent") {
+		if !strings.Contains(result.Stderr, "nothing was ") {
 			c.t.Fatalf("it was submitted, although %v: %+v", reason, result)
 		}
 		return strings.Contains(result.Stderr, reason.Error())

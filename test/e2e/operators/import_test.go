@@ -51,7 +51,7 @@ func TestTheDisksOfTwelveRemovedValidatorsRefillTheOtherFour(t *testing.T) {
 	c.awaitAll(stayers, "vote", isComplete)
 	c.awaitDropping(stayers)
 	c.Run("audit", "--validator", "4", "--raw", c.path("log.raw")).Must(t)
-	submit := append(c.approve("removal", removal...), "--accept-risk-of-loss", "--accept-risk-of-stall")
+	submit := append(c.approveWith([]string{"--accept-risk-of-loss"}, "removal", removal...), "--accept-risk-of-loss", "--accept-risk-of-stall")
 	c.run(submit...).Must(t)
 	e2e.Eventually(t, "the removal", func() bool { return len(c.plan().Amendments) == 1 })
 	for id := range leavers {

@@ -194,3 +194,42 @@ func TestCodedHistoryIsRestartedFromBackups(t *testing.T) {
 	c.verifyReceipt(early)
 	l.finish(1, 15)
 }
+
+// The lost blocks hold two rotations. One gateway keeps running, with the former key in its memory, and the other is started again.
+func TestAnOrderSuspendsTheProcessorsWhoseRotationsAreLost(t *testing.T) {
+	t.Parallel()
+	n := e2e.Start(t, "--committees", "1", "--committee-size", "4", "--processors", "4", "--gateways", "3", "--accounts", "400")
+	c := &changer{Network: n, t: t, dir: t.TempDir()}
+	all := processesOf(n.Validators)
+	n.Kill(all...)
+	for id, v := range n.Validators {
+		check(t, os.CopyFS(c.path("backup-%d", id), os.DirFS(v.DataDir)))
+	}
+	n.Restart(all...)
+	for _, g := range n.Gateways[:2] {
+		awaitReady(t, g.URL)
+		e2e.Run(t, "rotate-key", "--url", g.URL, "--token="+g.Token, "--wait", "2m").Must(t)
+	}
+	n.Kill(append(all, &n.Gateways[1].Process)...)
+	n.Wipe(all...)
+	for id, v := range n.Validators {
+		check(t, os.CopyFS(v.DataDir, os.DirFS(c.path("backup-%d", id))))
+	}
+	n.Restart(append(all, &n.Gateways[1].Process)...)
+	c.awaitLevel(n.Validators)
+	e2e.Eventually(t, "validator 0 to hear of both keys", func() bool { return len(c.plan().LostKeys) >= 2 })
+	submit := c.approve("restart", "--restart")
+	proposal, approvals := submit[6], submit[7:]
+	shown := c.run("amend", "show", proposal).Must(t).Stdout
+	if !strings.Contains(shown, "suspend processor 0") || !strings.Contains(shown, "suspend processor 1") || strings.Count(shown, "suspend") != 2 {
+		t.Errorf("the order is to do this: %s", shown)
+	}
+
+	t.Log("Once the proposal has made an order, other approvals make no second one.")
+	order := []string{"amend", "order", "--out", c.path("order.json"), proposal}
+	c.run(slices.Concat(order, approvals)...).Must(t)
+	c.run("amend", "approve", proposal, "--key", c.Dir.OperatorKey(len(approvals)), "--out", c.path("late.json")).Must(t)
+	if second := c.run(slices.Concat(order, approvals[1:], []string{c.path("late.json")})...); !strings.Contains(second.Stderr, "second order") {
+		t.Errorf("other approvals give %+v", second)
+	}
+}

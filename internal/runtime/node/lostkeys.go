@@ -1,0 +1,64 @@
+package node
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// lostKeys is what introductions have said of processors' keys that blocks beyond this log have replaced. It is for the proposer of a
+// restart order. Each comes with a true seal, which does not prove it. It is safe for concurrent use.
+type lostKeys struct {
+	mu   sync.Mutex
+	said map[ledger.ProcessorID]lostKey
+}
+
+type lostKey struct {
+	key    keys.Public
+	height uint64 // of the seal
+}
+
+// isNews reports whether a log has yet to reach the seal, and has never given the processor that key.
+func (k lostKey) isNews(h *head, p ledger.ProcessorID) bool {
+	book := h.books.Of(p)
+	return k.height > h.height && k.key != keys.Public{} && (book == nil || book.Key != k.key && !slices.Contains(book.Retired, k.key))
+}
+
+func (l *lostKeys) hear(scheme keys.Scheme, h *head, m *wire.Status, holder mesh.Holder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p, k := holder.Processor, lostKey{holder.Key, m.Head.Header.Height}
+	if before := l.said[p]; !k.isNews(h, p) || before.isNews(h, p) && before.height >= k.height {
+		return
+	}
+	from := h.books.Pending
+	if former := from.Former(m.Head.Header.Roster); former != nil {
+		from = former
+	}
+	sealer := chain.SealerFrom(scheme, from, m.Head, m.Amendments)
+	if sealer == nil || !sealer.DescendsFrom(h.books.Roster) || p.Book() > len(sealer.Processors) {
+		return
+	}
+	if l.said == nil {
+		l.said = map[ledger.ProcessorID]lostKey{}
+	}
+	l.said[p] = k
+}
+
+// beyond returns the keys that a log still lacks.
+func (l *lostKeys) beyond(h *head) map[ledger.ProcessorID]keys.Public {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost := map[ledger.ProcessorID]keys.Public{}
+	for p, k := range l.said {
+		if k.isNews(h, p) {
+			lost[p] = k.key
+		}
+	}
+	return lost
+}

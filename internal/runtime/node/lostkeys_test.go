@@ -1,0 +1,61 @@
+package node
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
+	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Processors rotate at random. Each key's last holder speaks with the last seal that it saw, in a random order, and so does a forger.
+func TestOnlyKeysBeyondTheLogCountAsLost(t *testing.T) {
+	type word struct {
+		*wire.Status
+		mesh.Holder
+	}
+	for seed := range uint64(20) {
+		n, random := testnet.New(testnet.Shape{Processors: 3}), rand.New(rand.NewPCG(seed, 545))
+		s, present := n.Sealer(), map[ledger.ProcessorID]keys.Signer{0: n.Processors[0], 1: n.Processors[1], 2: n.Processors[2]}
+		writers := []*testnet.Writer{s.Writer(0), s.Writer(1), s.Writer(2)}
+		var words []word
+		speak := func(p ledger.ProcessorID) {
+			words = append(words, word{&wire.Status{Head: s.State.Head()}, mesh.Holder{Processor: p, Key: present[p].Public()}})
+		}
+		heads := []*head{{height: s.State.Height(), books: s.State.Books()}}
+		for i := range uint64(4) {
+			p, next := ledger.ProcessorID(random.IntN(3)), keys.Generate()
+			speak(p)
+			s.Seal(writers[p].Bundle(testnet.Rotation(n.Roster.Network, p, ledger.KeyOf(i+1), present[p], next)))
+			present[p], heads = next, append(heads, &head{height: s.State.Height(), books: s.State.Books()})
+		}
+		for p := range ledger.ProcessorID(3) {
+			speak(p)
+			forged := *s.State.Head()
+			forged.Header.Height++
+			words = append(words, word{&wire.Status{Head: &forged}, mesh.Holder{Processor: p, Key: keys.Generate().Public()}})
+		}
+		words = append(words, word{&wire.Status{Head: s.State.Head()}, mesh.Holder{Processor: 3, Key: keys.Generate().Public()}})
+		random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+
+		heard, kept := new(lostKeys), random.IntN(len(heads))
+		for _, w := range words {
+			heard.hear(n.Scheme, heads[kept], w.Status, w.Holder)
+		}
+		for _, h := range heads[kept:] { // it may get more blocks afterwards
+			want := map[ledger.ProcessorID]keys.Public{}
+			for p, key := range present {
+				if key.Public() != h.books.Of(p).Key {
+					want[p] = key.Public()
+				}
+			}
+			if got := heard.beyond(h); !maps.Equal(got, want) {
+				t.Errorf("seed %d: at height %d it has %v, and not %v", seed, h.height, got, want)
+			}
+		}
+	}
+}
