@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -91,4 +92,29 @@ func TestALaggingFeedWaitsForTheHeaderThatTheIndexHas(t *testing.T) {
 			t.Errorf("the feed got %d blocks of the other log, and the client stopped with %v", fed.Load(), err)
 		}
 	}
+}
+
+// The feed takes a second over each block until the client is at the end, which it would reach after three minutes if it waited.
+func TestAFeedThatIsSlowerThanTheLogGetsEveryBlockLater(t *testing.T) {
+	t.Parallel()
+	var fed atomic.Uint64
+	r, learnt := newRecording(t), make(chan struct{})
+	c := r.follow(t, func() client.Options {
+		return client.KeepingNoNews(client.Options{Feed: func(news *client.News) error {
+			if want := r.cursorAt(t, fed.Add(1)); news.Cursor != want {
+				t.Errorf("the feed got %+v, and not %+v", news.Cursor, want)
+			}
+			select {
+			case <-time.After(time.Second):
+			case <-learnt:
+			}
+			return nil
+		}})
+	})
+	e2e.Eventually(t, "the client to learn every block", func() bool { return c.Progress().Height == uint64(len(r.Blocks)) })
+	if fed.Load() > 100 {
+		t.Errorf("the client has waited until the feed had %d blocks", fed.Load())
+	}
+	close(learnt)
+	e2e.Eventually(t, "the feed to get every block", func() bool { return fed.Load() == uint64(len(r.Blocks)) })
 }
