@@ -18,9 +18,33 @@ func (c *session) nearPresent() (position uint64, near bool) {
 	return at.Position, known && now.Sub(time.Unix(0, at.Time)) <= c.memoLag
 }
 
-// awaitPresent returns a position that is no older than nearPresent allows. Callers take turns, and one answer serves all who were
+// awaitPresent returns a position that nearPresent would have allowed at the call. While seals are slow, every header is soon too old
+// for that, but the next one will do. It comes several heights before the answer to a question.
+func (c *Keyring) awaitPresent(ctx context.Context) (uint64, error) {
+	called, known := c.LogTime()
+	if !known {
+		return c.sound(ctx)
+	}
+	either, stop := context.WithCancel(ctx)
+	var at Progress
+	headed := make(chan bool, 1)
+	go func() {
+		defer stop()
+		headed <- c.until(either, func() bool {
+			at = c.progress
+			return called.Sub(time.Unix(0, at.Time)) <= c.memoLag
+		}) == nil
+	}()
+	position, err := c.sound(either)
+	if stop(); <-headed {
+		return at.Position, nil
+	}
+	return position, err
+}
+
+// sound asks how far the log has come. Callers take turns, and one answer serves all who were
 // waiting when it was asked for. So in a stall they take one read together, and not one each.
-func (c *Keyring) awaitPresent(ctx context.Context) (position uint64, err error) {
+func (c *Keyring) sound(ctx context.Context) (position uint64, err error) {
 	called := time.Now()
 	last, err := await(ctx, c.session, c.soundings)
 	if err != nil {
