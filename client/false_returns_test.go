@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -109,18 +110,41 @@ func (wholeHistory) Event(position uint64) (ledger.Logged, bool, error) {
 	return ledger.Logged{Position: position, Outcome: ledger.Posted, Entry: testnet.Transfer(position, "0:1", "1:1", 1)}, true, nil
 }
 
+// twoCores is a wholeHistory on a machine that can look up only two positions at a time.
+type twoCores struct {
+	wholeHistory
+	busy chan struct{}
+}
+
+func (h twoCores) Event(position uint64) (ledger.Logged, bool, error) {
+	h.busy <- struct{}{}
+	defer func() { <-h.busy }()
+	return h.wholeHistory.Event(position)
+}
+
 // A stream has one order, so it falls ever further behind if a sender's entries take longer to screen than to send.
 func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
 	const perSecond, lasting = 150_000, 100 * time.Millisecond // under a third of the usual quota
+	if took := timeToScreen(t, perSecond, lasting, func() History { return wholeHistory{} }); took > lasting {
+		t.Errorf("the false returns of %v took %v of simulated time", lasting, took)
+	}
+}
+
+func TestTwoCoresScreenAWholeQuotaOfFalseReturns(t *testing.T) {
+	const perSecond, lasting = 450_000, 20 * time.Millisecond
+	took := timeToScreen(t, perSecond, lasting, func() History { return twoCores{busy: make(chan struct{}, 2)} })
+	expected.Require(t, took <= lasting, "the false returns of %v took %v of simulated time", lasting, took)
+}
+
+func timeToScreen(t *testing.T, perSecond, lasting time.Duration, history func() History) (took time.Duration) {
 	entries := make([]*ledger.Logged, perSecond*lasting/time.Second)
 	for i := range entries {
 		entries[i] = &ledger.Logged{Processor: 2, Position: uint64(len(entries) + 1 + i), Outcome: ledger.Posted, Entry: testnet.Transfer(1, "2:1", "0:1", 1)}
 		entries[i].Returns = uint64(1 + i)
 	}
-	var took time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		c, began := idleClient(t), time.Now()
-		c.options.History = wholeHistory{}
+		c.options.History = history()
 		for i, l := range entries {
 			if is, err := c.ScreenReturn(t.Context(), l, slices.Values(entries[i+1:])); is || err != nil && !errors.Is(err, ErrUnchecked) {
 				t.Fatal(is, err)
@@ -128,9 +152,7 @@ func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
 		}
 		took = time.Since(began)
 	})
-	if took > lasting {
-		t.Errorf("the %d false returns of %v took %v of simulated time", len(entries), lasting, took)
-	}
+	return took
 }
 
 // listedHistory has its entries from position 1 on. Every so many look-ups fail.
@@ -169,7 +191,9 @@ func TestReturnsThatAreJudgedSideBySideGetTheVerdictsOfTheLogsOrder(t *testing.T
 					left[l.Returns] -= l.Amount
 				}
 			}
-			h.entries = append(h.entries, l)
+			if h.entries = append(h.entries, l); want[l.Position] && Refutes(&h.entries[l.Returns-1], &l) {
+				t.Fatalf("seed %d: the true return at %d is refuted", seed, l.Position)
+			}
 		}
 		c := idleClient(t)
 		c.options.History = h

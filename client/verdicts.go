@@ -134,6 +134,13 @@ func (v *verdicts) reachedAhead(l *ledger.Logged) (isReturn, judged bool) {
 	return isReturn, judged
 }
 
+// Refutes reports whether the entry that a transfer names in Returns shows by itself that the transfer is no return. It is zero for a
+// position that has none of the processor's events.
+func Refutes(named, transfer *ledger.Logged) bool {
+	payment, isPayment := PaymentOf(named)
+	return !isPayment || !payment.admits(&transfer.Entry, 0)
+}
+
 func mayBeReturn(l *ledger.Logged) bool {
 	return l.Returns != 0 && l.Returns < l.Position && l.Outcome == ledger.Posted
 }

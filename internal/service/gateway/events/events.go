@@ -165,8 +165,9 @@ func (s *Service) writeEvents(ctx context.Context, text *bytes.Buffer, events []
 func (s *Service) show(ctx context.Context, events []history.Event, visit func(*api.Event) error) (unsent []history.Event, err error) {
 	brief, cancel := context.WithTimeout(ctx, view.RecheckEvery)
 	defer cancel()
-	var later []history.Event
+	later := events
 	next := view.EventsIn(&later, func(e *history.Event) *history.Event { return e })
+	s.ClearFalseReturns(next)
 	var event api.Event
 	atHand := s.HoldsAtHand(lendingHolds(events))
 	for i := range events {

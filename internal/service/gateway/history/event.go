@@ -54,17 +54,21 @@ func chunksOf(news *client.News, p ledger.ProcessorID, after uint64) []page {
 
 // readChunk visits a chunk's events, and reports whether visit wants more. The value is reused.
 func readChunk(chunk []byte, visit func(*Event) bool) bool {
+	return readChunkInto(new(Event), chunk, visit)
+}
+
+func readChunkInto(e *Event, chunk []byte, visit func(*Event) bool) bool {
 	if len(chunk) < timeBytes {
 		return true
 	}
-	e := Event{Time: int64(binary.BigEndian.Uint64(chunk))}
+	*e = Event{Time: int64(binary.BigEndian.Uint64(chunk))}
 	for chunk = chunk[timeBytes:]; ; {
 		n := e.ReadCredit(chunk)
 		if n == 0 {
 			return true
 		}
 		chunk, e.Bytes, e.Body = chunk[n:], nil, nil
-		if !visit(&e) {
+		if !visit(e) {
 			return false
 		}
 	}

@@ -49,6 +49,9 @@ func byList(postings []posting) []uint32 {
 		order[i], used = uint32(i), used|postings[i].list
 	}
 	for shift := 0; used>>shift != 0; shift += bits {
+		if used>>shift&mask == 0 { // as between a list's kind and the position that it is of
+			continue
+		}
 		var starts [mask + 2]uint32
 		for i := range postings {
 			starts[postings[i].list>>shift&mask+1]++

@@ -116,7 +116,7 @@ func (s *Store) load(chain []*logcache.Part) error {
 		if err != nil {
 			break
 		}
-		_, err = piece.scan(0, func(chunk page) bool {
+		_, err = piece.scan(new(uint64), func(chunk page) bool {
 			s.addToTail(page{chunk.last, bytes.Clone(chunk.data)}, func(*Event) {})
 			return true
 		})

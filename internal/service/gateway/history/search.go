@@ -36,7 +36,7 @@ func (s *Store) Event(position uint64) (Event, bool, error) {
 	return e, found && e.Position == position && IsEvent(&e, s.processor), nil
 }
 
-// EventsAt is Event for many positions, and gives the zero event for each that it lacks. Neighbours share a read, and the rest are read side by side.
+// EventsAt is Event for many positions, and gives the zero event for each that it lacks. A few goroutines each pass once over a part of the history.
 func (s *Store) EventsAt(positions []uint64) ([]Event, error) {
 	const readsAtOnce, forEachRead = 8, 32
 	v := s.view()
@@ -53,19 +53,19 @@ func (s *Store) EventsAt(positions []uint64) ([]Event, error) {
 	events := make([]Event, len(positions))
 	var reads errgroup.Group
 	for part := range slices.Chunk(order, max(forEachRead, (len(order)+readsAtOnce-1)/readsAtOnce)) {
-		reads.Go(func() (err error) {
-			for more := true; more && len(part) > 0 && err == nil; {
-				more = false
-				err = v.scan(positions[part[0]]-1, func(e *Event) bool {
-					for more = true; len(part) > 0 && positions[part[0]] <= e.Position; part = part[1:] {
-						if positions[part[0]] == e.Position && IsEvent(e, s.processor) {
-							events[part[0]] = *e
-						}
+		reads.Go(func() error {
+			after := positions[part[0]] - 1
+			return v.skim(&after, func(e *Event) bool {
+				for ; len(part) > 0 && positions[part[0]] <= e.Position; part = part[1:] {
+					if positions[part[0]] == e.Position && IsEvent(e, s.processor) {
+						events[part[0]] = *e
 					}
-					return len(part) > 0 && positions[part[0]] <= e.Position+nearPositions
-				})
-			}
-			return err
+				}
+				if len(part) > 0 {
+					after = positions[part[0]] - 1
+				}
+				return len(part) > 0
+			})
 		})
 	}
 	return events, s.failed(reads.Wait())

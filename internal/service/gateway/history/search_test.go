@@ -38,6 +38,29 @@ func TestEventsAtManyPositionsAreThoseAtEach(t *testing.T) {
 	}
 }
 
+// Opening a file is most of a look-up, and all of it that allocates.
+func TestAPageOfScatteredPositionsOpensFewFiles(t *testing.T) {
+	f := newFixture(100, 1)
+	s := f.open(t, t.TempDir())
+	defer s.Close()
+	for len(s.view().segments) == 0 {
+		f.payIn(t, s)
+		must(t, s.endSave(true))
+	}
+	must(t, s.stopMerges())
+	positions := make([]uint64, 1024)
+	for i := range positions {
+		positions[i] = 1 + f.random.Uint64N(s.view().segments[0].To.Position)
+	}
+	allocations := testing.AllocsPerRun(5, func() {
+		_, err := s.EventsAt(positions)
+		must(t, err)
+	})
+	if allocations > float64(len(positions)/4) {
+		t.Errorf("%d positions take %v allocations", len(positions), allocations)
+	}
+}
+
 // BenchmarkEvent finds events at random among four million, as another processor's returns can make a gateway do.
 func BenchmarkEvent(b *testing.B) {
 	f := newFixture(agedAccounts, 1)

@@ -129,8 +129,8 @@ func (d *directory) chunksUpTo(position uint64) int64 {
 }
 
 // scan visits the chunks that reach beyond a position, for as long as visit returns true. It reports whether visit wants more.
-// A chunk's data is valid only during its visit.
-func (s *segment) scan(after uint64, visit func(page) bool) (more bool, err error) {
+// A chunk's data is valid only during its visit, which may raise the position.
+func (s *segment) scan(after *uint64, visit func(page) bool) (more bool, err error) {
 	scans <- struct{}{}
 	defer func() { <-scans }()
 	r, err := s.Open()
@@ -141,10 +141,13 @@ func (s *segment) scan(after uint64, visit func(page) bool) (more bool, err erro
 	room := takeBuffers()
 	defer buffers.Put(room)
 	d := directory{segment: s, reader: r, buffer: &room.directory}
-	for i := d.chunksUpTo(after); i < s.chunks; i++ {
+	for i := d.chunksUpTo(*after); i < s.chunks; i++ {
 		last, offset, length := d.entry(i)
 		if d.err != nil {
 			break
+		} else if last <= *after {
+			i = max(i, d.chunksUpTo(*after)-1)
+			continue
 		}
 		packed, err := r.Read(&room.packed, offset, length)
 		if err != nil {
@@ -163,7 +166,7 @@ func (s *segment) scan(after uint64, visit func(page) bool) (more bool, err erro
 
 // each visits all of the segment's events. The value is reused.
 func (s *segment) each(visit func(*Event)) error {
-	_, err := s.scan(0, func(chunk page) bool {
+	_, err := s.scan(new(uint64), func(chunk page) bool {
 		return readChunk(chunk.data, func(e *Event) bool {
 			visit(e)
 			return true

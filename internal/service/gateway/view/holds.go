@@ -86,8 +86,9 @@ func (v *View) EarlierOf(ctx context.Context, lines []history.Line, needs func(*
 	}
 	overtime, _, cancel := v.Overtime(ctx)
 	defer cancel()
-	var later []history.Line
+	later := lines
 	next := EventsIn(&later, func(l *history.Line) *history.Event { return &l.Event })
+	v.ClearFalseReturns(next)
 	size, atHand := 0, v.HoldsAtHand(holds)
 	for i := range holds {
 		if size += hex.EncodedLen(len(lines[i].Memo)); size > call.PageBytes {

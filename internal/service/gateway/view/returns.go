@@ -18,6 +18,32 @@ func (v *View) CheckReturn(ctx context.Context, e *history.Event, next iter.Seq[
 	return v.checkReturn(ctx, e, func() (bool, error) { return v.Client.ScreenReturn(ctx, e, next) })
 }
 
+// ClearFalseReturns does CheckReturn's work for those of a page's events that the history refutes at once. It reads what they name together,
+// since a sender can have one logged faster than a position can be looked up alone.
+func (v *View) ClearFalseReturns(page iter.Seq[*history.Event]) {
+	var claims []*history.Event
+	var positions []uint64
+	for e := range page {
+		if e.Returns != 0 {
+			claims, positions = append(claims, e), append(positions, e.Returns)
+		}
+	}
+	if len(claims) < 2 {
+		return
+	}
+	end := v.History.Position()
+	named, err := v.History.EventsAt(positions)
+	if err != nil { // which CheckReturn meets again
+		return
+	}
+	floor := v.History.Floor()
+	for i, e := range claims {
+		if floor < e.Returns && e.Returns <= end && client.Refutes(&named[i], e) {
+			e.Returns = 0
+		}
+	}
+}
+
 // CheckReturnFully is CheckReturn whatever the sender has spent, for a form that cannot show a doubt.
 func (v *View) CheckReturnFully(ctx context.Context, e *history.Event) (unchecked uint64, err error) {
 	return v.checkReturn(ctx, e, func() (bool, error) { return v.Client.IsReturn(ctx, e) })
