@@ -160,6 +160,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.
 - [A client rests only while updates keep coming](a-queue-shows-by-its-flow.md): no timers; a lying or frozen sole source costs 0.1 s where it cost 4, and a narrow link keeps up.
 - [Slow work is charged to the processor that causes it](charging-the-sender.md): turns bounded in time, and an allowance of false returns; what is left of 115, 290, 291 and 297.
+- [What a flood of each kind of entry costs a bystander](bystanders.md): statements and memory against the quota, and the waits of a payer, a cursor and a stream.
 - [A rush of callers pays for its own patience](a-rush-of-callers.md): a standby refuses none of its callers, and strangers cannot keep it waiting.
 - [The client is split by job, and is called as before](the-parts-of-a-client.md): six embedded parts.
 

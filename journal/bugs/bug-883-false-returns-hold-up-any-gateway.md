@@ -11,9 +11,31 @@ No one member is supposed to be able to cost the others without bound.
 **Cause.** A stream has each return judged in turn, by `ScreenReturn` (`client/false_returns.go`). That reads the named position from the history's files, which took 19 µs, where a plain event took 0.9 µs.
 So a stream carries about 50,000 a second. The allowance of [291](bug-291-false-returns-hold-up-events.md) applies only to payments that the history lacks.
 
-**Status: open.** No fix has been tried.
+The end of a hold read its hold in the same way.
 
-**The fix to try.** Look up the positions that a whole page names together, in order and on several cores. Applying the allowance to every payment would also do, but a gateway without a horizon promises to check every return.
+**Fix, in part.** A gateway reads all that a page of events names in one pass, on up to eight goroutines (`history/search.go`), and clears the returns that this refutes. The rest, and those of a Go feed, are judged side by side (`client/verdicts.go`). No verdict changes.
 
-**Test.** `TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome` is expected to fail. It runs in simulated time, in which only look-ups take any, and the flood of 100 ms takes 285 ms.
-The 19 µs is the finder's measurement, so a fix that only makes each look-up cheaper must measure that again.
+A stream that reads a million events from files, on three cores, three times each:
+
+| Events a second, and CPU for each | Before | Only side by side | With one pass |
+|---|---|---|---|
+| False returns | 75,000 to 85,000; 12 to 14 µs | 96,000 to 100,000; 17 to 18 µs | 241,000 to 312,000; 6.5 to 8.4 µs |
+| Holds and their lapses | 80,000 to 105,000; 10 to 13 µs | 243,000 to 267,000; 4.6 to 5.0 µs | 260,000 to 280,000; 4.3 to 4.6 µs |
+| Plain transfers | 975,000, once | 975,000, once | 816,000 to 1,266,000 |
+
+I expected the goroutines alone to be enough. They gained a fifth, since most of a look-up is opening a file and reading its directory.
+The finder's script, with all its programs on three cores, had events 3.9 and 4.5 s late. It allows 5 s, but the delay still grew.
+
+**Status: open,** above about 80,000 a second for each core that a stream can have. A quota admits 450,000. In a history of many files a page's positions share no file, and each costs what it did.
+
+| Not chosen | Why |
+|---|---|
+| Keep in memory a sieve of the payments that were made to each sender | It holds hours of a busy payer, and a liar then names older positions |
+| Apply the allowance without a horizon too | Such a gateway promises to check every return |
+
+**The fix to try.** Have a quota count a return as the work of a look-up. That changes `Bundle.Work` and how writers cut bundles, and so takes a protocol.
+
+**Test.** `TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome` and `TestAPageOfScatteredPositionsOpensFewFiles` fail without the fix. `TestReturnsThatAreJudgedSideBySideGetTheVerdictsOfTheLogsOrder` and `TestEventsAtManyPositionsAreThoseAtEach` draw their cases.
+`TestTwoCoresScreenAWholeQuotaOfFalseReturns` is expected to fail.
+
+**Cost.** A true return's payment is read once more. A client keeps up to 66,000 verdicts for its readers.

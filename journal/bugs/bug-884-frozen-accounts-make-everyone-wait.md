@@ -25,4 +25,4 @@ A count of each kind of entry, with every list full, found three more of the kin
 `TestUnfreezingCostsNoMoreUnderTheLargestQuota` keeps its limit of 16 KiB, and now counts the moves of a whole bundle, since the function that it called is gone. All three fail without the fix.
 `TestListsAndPermitsAreTheSameWhereverADraftIsMarked` draws marks and rewinds, and `TestEveryKindOfEntryHasAFlood` notices a new kind.
 
-**Cost.** A list that has changed is still copied once for each mark, which is 1 MiB under the largest quota. Lapses have no flood in these tests, since no bundle has them.
+**Cost.** Under the usual quota a freeze takes 0.5 µs, where it took 0.3 to 0.4, and a chain that fails about a tenth longer. Plain transfers take what they did. A list that has changed is still copied once for each mark, which is 1 MiB under the largest quota. Lapses have no flood in these tests, since no bundle has them.

@@ -17,4 +17,12 @@ That was not seen: with eight million holds, a killed validator voted again with
 **The fixes to try.** Let the loop go on past a slow feed, and read what the feed is owed again, as it does while the feed waits for a verdict. Have a bookmark keep only the holds that have changed since the last.
 
 **Test.** `TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork` is expected to fail. In simulated time it gives blocks to a feed at the finder's two rates, and the loop falls ever further behind. It does not measure the history itself.
-The second part has no test, since it takes millions of holds and tens of millions of entries, which is more than seconds of work.
+`TestOpenHoldsDoNotPutOffABookmark` shows the second part with 70,000 holds, and is expected to fail too.
+
+**The second part, measured.** `BenchmarkAStartWithManyHolds` has four million holds. On three cores a start executed a transfer in 0.18 to 0.21 µs, and a hold in 0.39 to 0.47 µs. A bookmark took 137 MiB, 30 ms of the loop, and 0.35 s to encode.
+Bookmarks are 16 to 32 entries apart for each open hold. So a start executes for at most 12 to 30 s with four million holds, and twice that just above. Minutes take over eight million, and checkpoints that are as rare. It is not changed:
+
+| Way | Why not |
+|---|---|
+| Bookmarks four times as often | Every validator would stop for 30 ms and sync 137 MiB at the same block, four times as often. What that costs payers on real disks is not measured |
+| Leave the holds out, and rebuild them from the last checkpoint's and the blocks since | A start would add and end every hold of a whole checkpoint's period. From the figures above that is about half of executing it, so it gains at most a factor of two or three. It was not built |
