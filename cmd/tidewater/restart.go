@@ -18,6 +18,9 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
+// hearGateways is long enough for a gateway to dial a validator that has only just started, and tell it of lost keys and amendments.
+const hearGateways = 5 * time.Second
+
 // order returns what the flags say of a restart order, and the roster that it follows.
 func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*ledger.Roster, *founding.Restart, error) {
 	given, err := byID[ledger.ProcessorID]("opened", c.Opened)
@@ -31,6 +34,10 @@ func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*le
 			return nil, nil, usagef("--opened takes one number up to %d for processor %d", ledger.MaxAccounts, p)
 		}
 		order.Opened[p] = uint32(count)
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(hearGateways):
 	}
 	roster, plan, err := flags.lastKept(ctx)
 	order.Last, order.LostKeys = plan.LastSeal, plan.LostKeys

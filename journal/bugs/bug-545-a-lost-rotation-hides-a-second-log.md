@@ -37,6 +37,7 @@ The holder of any receipt can now show its seal to a validator that is not curre
 **The former key could spend again.** A restart order trusts the keys of the block that it keeps, so it undid a rotation in the lost blocks unless its proposer knew of that.
 A client's introduction now names its processor and its present key. A gateway that has kept running still has the former key, and is let in by that, so it introduces itself then too.
 Validators list such keys at `/plan` (`node/lostkeys.go`), and `amend propose --restart` suspends those processors unless it is told otherwise. No format of the log changes.
+On real processes the keys came up to a second after the validators were level, so that command first waits for 5 s.
 
 | Other option | Result |
 |---|---|
