@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Transit is how long entries lately take from leaving the Writer's queue to being logged. That is the log's own time, which
+// Transit is how long entries lately take to be logged, once their turn has come. That is the log's own time, which
 // a shorter queue would not shorten. It is the middle one of the last three blocks' averages, so one stall does not move it.
 type Transit struct {
 	sum    time.Duration
