@@ -70,11 +70,11 @@ func (k *gatherer) newHunt(g *Gathering, index int) *hunt {
 	if slices.Contains(holders, k.Self) || slices.Contains(moved, k.Self) {
 		h.stages = []stage{{}}
 	}
-	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(holders)}); len(moved) > 0 {
-		h.stages = append(h.stages, stage{lane: k.shards, sources: k.others(moved)})
+	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, holders)}); len(moved) > 0 {
+		h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, moved)})
 	}
 	if index < k.code.Needed {
-		h.stages = append(h.stages, stage{}, stage{lane: k.shards, sources: k.others(k.someWhole())})
+		h.stages = append(h.stages, stage{}, stage{lane: k.shards, sources: k.worthAsking(g, k.someWhole())})
 	}
 	return h
 }
@@ -83,11 +83,21 @@ func (k *gatherer) others(ids []ledger.ValidatorID) []ledger.ValidatorID {
 	return slices.DeleteFunc(ids, func(id ledger.ValidatorID) bool { return id == k.Self || !k.view.Books.Roster.Has(id) })
 }
 
+// worthAsking leaves out those whose last shard was false, until a gathering has failed without them. Such a shard is as large as a
+// true one, and such a mender may fetch a whole volume first.
+func (k *gatherer) worthAsking(g *Gathering, ids []ledger.ValidatorID) []ledger.ValidatorID {
+	return slices.DeleteFunc(k.others(ids), func(id ledger.ValidatorID) bool {
+		spared := k.misled[id] && !g.asksAll
+		g.spared = g.spared || spared
+		return spared
+	})
+}
+
 // press begins the next stage if need be. It reports whether a timely answer may still come.
-func (k *gatherer) press(now time.Time, h *hunt) bool {
+func (k *gatherer) press(now time.Time, g *Gathering, h *hunt) bool {
 	for h.ready() {
 		if h.begun == len(h.stages) && h.mends {
-			for i, id := range k.others(k.mendersOf(h.volume)) { // one, one, two, four and the rest, since each that is silent costs seconds
+			for i, id := range k.worthAsking(g, k.mendersOf(h.volume)) { // one, one, two, four and the rest, since each that is silent costs seconds
 				h.stages = append(h.stages, stage{lane: k.mended, sources: []ledger.ValidatorID{id}, joins: i&(i-1) != 0})
 			}
 			h.mends = false
@@ -136,11 +146,16 @@ func (k *gatherer) ask(h *hunt, stage int) {
 			}
 			return m
 		},
-		Accept: func(_ ledger.ValidatorID, m wire.Message) (fetch.Verdict, error) {
+		Accept: func(from ledger.ValidatorID, m wire.Message) (fetch.Verdict, error) {
 			data := m.(*wire.Shard).Data
 			if len(data) == 0 {
 				return fetch.Verdict{}, fetch.ErrUseless
-			} else if !k.take(h, data, true) {
+			}
+			fits := k.take(h, data, true)
+			if !isDescriptor(h.index) {
+				k.misled[from] = !fits
+			}
+			if !fits {
 				return fetch.Verdict{}, fmt.Errorf("not shard %d of volume %d", h.index, h.volume)
 			}
 			return fetch.Verdict{Bytes: len(data), Done: true}, nil

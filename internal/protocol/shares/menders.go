@@ -18,8 +18,9 @@ import (
 const (
 	// After so many menders have failed it, a validator decodes for itself. Under a code that needs fewer than leastMended shards, it always does.
 	menders, leastMended = 12, 8
-	// A mender has so many volumes in memory at most, each for mendingLife after its last use.
-	maxMendings, mendingLife = 4, time.Minute
+	// A mender has maxMendingBytes of volumes in memory, or maxMendings that are larger. It keeps each for mendingLife after its last
+	// use, since validators that have lost their disks together come to one volume minutes apart.
+	maxMendingBytes, maxMendings, mendingLife = 80 << 20, 4, 5 * time.Minute
 	// In bytes of volumes a second, it takes on mendPace in all and a quarter of that for one asker. Either may be mendBurst ahead.
 	mendPace, mendBurst = 4 << 20, 30 * time.Second
 	// maxErrands is how many of one asker's requests may wait.
@@ -41,6 +42,8 @@ type mender struct {
 	errands  []errand // that have not been looked at
 	waiting  map[ledger.ValidatorID]int
 	mendings []*mending
+
+	repaired time.Time // its own last share
 
 	paidUntil time.Time
 	paidBy    map[ledger.ValidatorID]time.Time
@@ -83,7 +86,8 @@ func (m *mender) reply(e errand, data []byte) {
 	m.send(e.from, &wire.Shard{Request: e.Request, Data: data})
 }
 
-// admit looks at one errand. It takes only a validator's request for its own share, and only once.
+// admit looks at one errand. It takes only a validator's request for its own share, and only once. One that has lately been under
+// repair still declines, since the menders after it have decoded those volumes.
 func (m *mender) admit(now time.Time, complete bool) bool {
 	if len(m.errands) == 0 {
 		return false
@@ -91,6 +95,7 @@ func (m *mender) admit(now time.Time, complete bool) bool {
 	e := m.errands[0]
 	m.errands = m.errands[1:]
 	var work *mending
+	complete = complete && (m.repaired.IsZero() || now.Sub(m.repaired) > mendingLife)
 	if number, place := e.Volume&^ofProfiles, slices.Index(m.places, e.from); complete && m.active() && place >= 0 &&
 		m.code.Deal(number, place+1)[place] == int(e.Index) && slices.Contains(m.mendersOf(number), m.Self) {
 		work = m.mendingOf(now, number, e.from)
@@ -105,24 +110,17 @@ func (m *mender) admit(now time.Time, complete bool) bool {
 
 // mendingOf begins one, if it must and the quotas allow it.
 func (m *mender) mendingOf(now time.Time, number uint64, asker ledger.ValidatorID) *mending {
-	idle := -1
-	for i, work := range m.mendings {
-		if work.number == number {
-			return work
-		} else if len(work.errands) == 0 && (idle < 0 || work.used.Before(m.mendings[idle].used)) {
-			idle = i
-		}
+	if i := slices.IndexFunc(m.mendings, func(work *mending) bool { return work.number == number }); i >= 0 {
+		return m.mendings[i]
 	}
 	maps.DeleteFunc(m.paidBy, func(_ ledger.ValidatorID, until time.Time) bool { return until.Before(now) })
-	paid, full := m.paidBy[asker], len(m.mendings) == maxMendings
-	if limit := now.Add(mendBurst); full && idle < 0 || m.paidUntil.After(limit) || paid.After(limit) {
+	paid := m.paidBy[asker]
+	if limit := now.Add(mendBurst); m.paidUntil.After(limit) || paid.After(limit) {
 		return nil
 	}
 	v, err := m.disk.Volume(number)
-	if err != nil {
+	if err != nil || !m.makeRoom(v) {
 		return nil
-	} else if full {
-		m.mendings = slices.Delete(m.mendings, idle, idle+1)
 	}
 	spend(&m.paidUntil, now, int(v.Size), mendPace)
 	spend(&paid, now, int(v.Size), mendPace/4)
@@ -130,6 +128,22 @@ func (m *mender) mendingOf(now time.Time, number uint64, asker ledger.ValidatorI
 	m.paidBy[asker], m.mendings, work.purpose = paid, append(m.mendings, work), forMending
 	m.gatherer.Gather(work.Gathering)
 	return work
+}
+
+// makeRoom forgets the volumes that have been idle for longest, until another fits. It reports whether it does.
+func (m *mender) makeRoom(v *Volume) bool {
+	for {
+		idle, held := -1, max(int(v.Size), m.code.volumeBytes())
+		for i, work := range m.mendings {
+			if held += max(int(work.volume.Size), m.code.volumeBytes()); len(work.errands) == 0 && (idle < 0 || work.used.Before(m.mendings[idle].used)) {
+				idle = i
+			}
+		}
+		if fits := len(m.mendings) < maxMendings || held <= maxMendingBytes; fits || idle < 0 {
+			return fits
+		}
+		m.mendings = slices.Delete(m.mendings, idle, idle+1)
+	}
 }
 
 // mend decodes a stripe for others, or works out a part of one's shard.

@@ -21,6 +21,7 @@ type stocked struct {
 	shelves []*stockShelf // by ID
 	events  agenda
 	heard   func(from, to *member, m wire.Message) // if not nil
+	crowd   *crowd                                 // if not nil, processors are not free
 }
 
 // stockShelf remembers only which volumes it lacks. It fails the test if it is given a false one.
@@ -127,16 +128,22 @@ func (s *stocked) next() {
 func (s *stocked) step(m *member) {
 	var effects Effects
 	for more := true; more; more = !m.due.After(s.now) {
-		if !m.due.After(s.now) {
+		works := !m.due.After(s.now)
+		if works {
 			m.Work(s.now)
 		}
 		effects = m.Step(s.now)
+		effects.Work = s.crowd.nextSlice(m, works, effects.Work)
 		m.due = effects.Work
 		for _, e := range effects.Events {
 			m.events[e.Kind]++
 		}
 		for _, e := range effects.Send {
-			s.send(m, s.members[e.To.ID], e.Message)
+			if leaves := s.crowd.leaves(m, e.Message, s.now); leaves.After(s.now) {
+				s.at(leaves, func() { s.send(m, s.members[e.To.ID], e.Message) })
+			} else {
+				s.send(m, s.members[e.To.ID], e.Message)
+			}
 		}
 	}
 	h, next := s.shelves[m.id], slices.MinFunc([]time.Time{effects.Step, effects.Work}, time.Time.Compare)
@@ -169,7 +176,7 @@ func (s *stocked) send(from, to *member, m wire.Message) {
 	}
 	s.at(when, func() {
 		if request, ok := m.(*wire.GetShard); ok {
-			s.send(to, from, s.code.Serve(to.store(), request))
+			s.crowd.serve(to, func() { s.send(to, from, s.code.Serve(to.store(), request)) })
 			return
 		}
 		to.Receive(s.now, from.id, m)
