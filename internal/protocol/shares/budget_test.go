@@ -3,8 +3,6 @@ package shares
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // Two cores are 14% idle, no other job has work, and nobody lies. Real validators repair about 180 MB in each second that they compute.
@@ -21,6 +19,7 @@ func TestARepairUsesMostOfItsBudget(t *testing.T) {
 	if possible := threadsUsed(1); possible < budget*3/4 {
 		t.Fatalf("with a whole thread to spare it uses %.2f, so something else holds it up", possible)
 	}
-	used := threadsUsed(budget) / budget
-	expected.Require(t, used >= 0.5, "it uses %.0f%% of its budget", 100*used)
+	if used := threadsUsed(budget) / budget; used < 0.5 {
+		t.Errorf("it uses %.0f%% of its budget", 100*used)
+	}
 }

@@ -3,6 +3,7 @@ package spare
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -121,4 +122,51 @@ func TestThoseWhoShareAJobTakeTurns(t *testing.T) {
 			t.Errorf("they had %v turns", turns)
 		}
 	})
+}
+
+// Some jobs have a little work all the time, as a keeper's messages do, and the others want all that they can get.
+func TestWhatOneJobLeavesGoesToTheOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			const length = 20 * time.Second
+			random := rand.New(rand.NewPCG(seed, 0))
+			whole, greedy, modest := leastShare+random.Float64()/2, 1+random.IntN(3), 1+random.IntN(4)
+			b, had := Measuring(func() float64 { return whole / takenIdle }), make([]float64, greedy+modest)
+			ctx, cancel := context.WithTimeout(t.Context(), length)
+			defer cancel()
+			var jobs sync.WaitGroup
+			for i := range had {
+				slice, pause := time.Duration(1+random.IntN(5))*time.Millisecond, time.Duration(0)
+				if i >= greedy {
+					slice, pause = slice/20, 50*slice
+				}
+				jobs.Go(func() {
+					for job := b.Job(); job.Await(ctx) == nil; time.Sleep(pause) {
+						began := time.Now()
+						time.Sleep(slice)
+						job.Did(began, time.Now())
+						had[i] += float64(slice) / float64(length)
+					}
+				})
+			}
+			jobs.Wait()
+			all := 0.0
+			for _, share := range had {
+				all += share
+			}
+			if math.Abs(all-whole) > whole/10 || slices.Min(had[:greedy]) < 0.9*whole/float64(len(had)) {
+				t.Errorf("of %.3f, %d greedy jobs and the others had %.3f", whole, greedy, had)
+			}
+		})
+	}
+}
+
+func TestAJobLeavesAnEqualPartToOneThatPacesItself(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	now, b := time.Unix(1e9, 0), Measuring(func() float64 { return 1 })
+	first, second := b.Job(), b.Job()
+	if alone, beside := first.Share(now), second.Share(now); alone != 0.5 || beside != 0.25 {
+		t.Errorf("one has %v, and the other then %v", alone, beside)
+	}
 }
