@@ -20,12 +20,13 @@ type Fetcher struct {
 	peers   *Peers
 	sources *Sources
 
-	last uint64 // the number of the last request
+	last uint64                   // the number of the last request
+	slow map[string]time.Duration // see Served
 }
 
 // NewFetcher returns a Fetcher that has asked nothing.
 func NewFetcher(e *env.Env, p *Peers, s *Sources) *Fetcher {
-	return &Fetcher{env: e, peers: p, sources: s}
+	return &Fetcher{env: e, peers: p, sources: s, slow: map[string]time.Duration{}}
 }
 
 // KnowsWhoAnswers reports whether the validator that a number names is the one that has it in the newest roster.
@@ -37,6 +38,7 @@ type Request struct {
 	awaited []ledger.ValidatorID // who have been asked and have not answered
 	answers []Answer             // that have not been taken
 	race    inflow.Race
+	since   map[ledger.ValidatorID]time.Time // each has been awaited
 }
 
 // Answer is what a validator said. The message is nil if the link broke instead, or the request was dropped.
@@ -74,13 +76,16 @@ func (r *Request) TakeAnswers() []Answer {
 func (f *Fetcher) Open(r *Request) {
 	f.last++
 	r.End()
-	r.number, r.awaited = f.last, nil
+	r.number, r.awaited, r.since = f.last, nil, nil
 }
 
 // Ask sends a validator the message of an open request.
 func (f *Fetcher) Ask(r *Request, id ledger.ValidatorID, m wire.Message) {
 	if !r.Awaits(id) {
-		r.awaited = append(r.awaited, id)
+		if r.awaited = append(r.awaited, id); r.since == nil {
+			r.since = map[ledger.ValidatorID]time.Time{}
+		}
+		r.since[id] = f.env.Now
 	}
 	r.race.Enter(f.env.Config.Link, f.env.Now, id, r.number)
 	f.env.Send(id, m)
@@ -91,6 +96,25 @@ func (f *Fetcher) Arriving(r *Request) bool {
 	until, held := r.race.Holds(f.env.Now)
 	return held && !f.env.Await(until)
 }
+
+// Served notes who has given the right answer to a kind of question. Each validator that is asked for what is coded must gather
+// its shards, so asking more of them helps nobody when all are slow. That is taken to be so once an answer has come while a later
+// request had been in vain for the usual patience too. It is forgotten with the first quick answer, and fades while no second validator is
+// asked, so a liar that crawls cannot keep it up.
+func (f *Fetcher) Served(r *Request, by ledger.ValidatorID, kind string, patience time.Duration) {
+	const longest = 25 // units
+	took := f.env.Now.Sub(r.since[by])
+	if slices.ContainsFunc(r.awaited, func(id ledger.ValidatorID) bool {
+		return r.since[id].After(r.since[by]) && f.env.Now.Sub(r.since[id]) >= patience
+	}) {
+		f.slow[kind] = min(2*took, longest*f.env.Unit)
+	} else {
+		f.slow[kind] = min(2*took, f.slow[kind]*7/8)
+	}
+}
+
+// Usual returns how long one validator is awaited for a kind of question, at least.
+func (f *Fetcher) Usual(kind string) time.Duration { return f.slow[kind] }
 
 // End says that no further answer is wanted.
 func (r *Request) End() { r.race.End() }
@@ -108,6 +132,7 @@ type Fetch struct {
 	First *ledger.ValidatorID
 
 	asked   int
+	kind    string // of its question
 	askedAt time.Time
 	last    ledger.ValidatorID
 	lied    []ledger.ValidatorID
@@ -136,6 +161,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 		}
 		err := x.Accept(answer.Message)
 		if err == nil {
+			f.Served(&x.Request, answer.From, x.kind, x.Patience)
 			x.End()
 			return answer.From, true
 		}
@@ -144,7 +170,7 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	}
 	wait := f.env.Unit / 8 // after a refusal or a lie
 	if x.Awaited() > 0 && (!x.Stuck() || slices.Contains(x.awaited, x.last)) {
-		wait = x.Patience * max(1<<min(x.asked/4, 3), f.env.Slowness)
+		wait = max(x.Patience*max(1<<min(x.asked/4, 3), f.env.Slowness), f.Usual(x.kind))
 	}
 	if !f.env.Await(x.askedAt.Add(wait)) || f.Arriving(&x.Request) {
 		return 0, false
@@ -159,8 +185,9 @@ func (f *Fetcher) Step(x *Fetch) (from ledger.ValidatorID, done bool) {
 	if len(x.race.Leaders(f.env.Now)) == 0 { // a trial beside an answer that is arriving is no sign that nobody has it
 		x.asked++
 	}
-	f.Ask(&x.Request, to, x.Question(x.number))
-	x.askedAt, x.last = f.env.Now, to
+	question := x.Question(x.number)
+	f.Ask(&x.Request, to, question)
+	x.askedAt, x.last, x.kind = f.env.Now, to, wire.Name(question)
 	f.env.WakeAfter(x.Patience)
 	return 0, false
 }
