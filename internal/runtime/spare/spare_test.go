@@ -124,7 +124,7 @@ func TestThoseWhoShareAJobTakeTurns(t *testing.T) {
 	})
 }
 
-// Some jobs have a little work all the time, as a keeper's messages do, and the others want all that they can get.
+// Some jobs have a little work all the time, and the others want all that they can get. Each asks for its share, as a keeper does.
 func TestWhatOneJobLeavesGoesToTheOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for seed := range uint64(20) {
@@ -146,6 +146,7 @@ func TestWhatOneJobLeavesGoesToTheOthers(t *testing.T) {
 						began := time.Now()
 						time.Sleep(slice)
 						job.Did(began, time.Now())
+						job.Share(time.Now())
 						had[i] += float64(slice) / float64(length)
 					}
 				})
