@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: 7d4aa38f. Status: current.
 
+*The wide panel is now [only as wide as an outage needs](bugs/bug-116-one-late-volume.md).*
+
 **The problem.** A profile of validators at full size gave coding 84 ns of a transfer's 478, without AVX-512. Each of 960 made all 240 shards and hashed them, to keep one.
 Nearly all of that is for the descriptor's hashes, which let a reader or a repair tell a true shard from a liar's.
 

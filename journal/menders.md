@@ -2,6 +2,8 @@
 
 Date: 2027-01-09. Commit: a7e35d0e. Status: current.
 
+*On crowded machines, menders at first [saved nothing](bugs/bug-116-menders-saved-nothing.md).*
+
 **The problem.** With 240 of 960 wiped and 288 lying, about one shard in six has no useful twin. Each such repair fetched 81 shards, and dozens of validators did that for the same volume.
 
 | Option | Verdict |

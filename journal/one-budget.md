@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: e9bd6a05. Status: current.
 
-*The least share of a core now [rises from nothing](what-returns-cost-payers.md).*
+*The least share of a core now [rises from nothing](what-returns-cost-payers.md). A job now [gets what the others leave](bugs/bug-116-a-repair-leaves-its-budget-unused.md).*
 
 **Problem.** On 960 validators, 95% of those that had been frozen for 20 s voted again after 28 s, and of those restarted after 65 s. Meanwhile the p99 was up to 1.8 s.
 So catching up was both slow and felt. Each kind of background work had a pace of its own. A replay went at 1.7 times the log's rate on a crowded machine, however much was idle.

@@ -489,12 +489,14 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
 - [891: under the instant preset, one payer can stop a payee's own payments (open)](bug-891-a-flood-holds-up-its-payee.md)
 - [894: two files of one restart order split the fleet (partly open)](bug-894-two-files-of-one-order.md)
-- [116: a repair leaves most of its budget unused (open)](bug-116-a-repair-leaves-its-budget-unused.md)
+- [116: a repair left most of its budget unused](bug-116-a-repair-leaves-its-budget-unused.md)
+- [116: one late volume made most of a fleet code everything for five minutes](bug-116-one-late-volume.md)
+- [116: menders saved nothing on crowded machines](bug-116-menders-saved-nothing.md)
 - [880: slow seals cut the rate, while cores are idle (open)](bug-880-slow-seals-cut-the-rate.md)
 - [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
 - [885: votes that a header does not need put off its second try (open)](bug-885-late-votes-put-off-the-second-try.md)
 - [886: where no vote is spare, one slow member holds up every header and costs a sound leader (open)](bug-886-one-slow-member-costs-a-leader.md)
-- [887: an audit gives up if every validator needs over 4 s for a coded block (open)](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
+- [887: an audit gave up if every validator needed over 4 s for a coded block](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
 - [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)
 - [1143: a main gateway had no say after its standby had paid](bug-1143-a-main-gateway-had-no-say.md)

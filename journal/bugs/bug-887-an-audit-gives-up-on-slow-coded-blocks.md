@@ -1,14 +1,27 @@
-# 887: an audit gives up if every validator needs over 4 s for a coded block (open)
+# 887: an audit gave up if every validator needed over 4 s for a coded block
 
-Date: 2027-01-10. Commit: 5151f1b8. Status: current.
+Date: 2027-01-10. Commit: da21acf9. Status: current.
 
 **How it showed.** A model that tested crowded machines gave 28 validators links of 4 Mbit/s. An audit ended with `the log is unavailable`, and an audit of one named validator then passed.
 On 960 validators, all ten audits gave up during a repair. That this was their cause is inferred, and was not shown.
 
-**Cause.** The audit waits 4 s, forgets the request, and asks another validator (`internal/service/audit/remote.go`). The wait doubles only for the one that was silent, and that one has no second turn before all others have had one.
-So a patience of a minute buys fifteen waits of 4 s. Each validator that was left goes on gathering, for nobody.
+**Cause.** The audit waited 4 s, forgot the request, and asked another validator. The wait doubled only at a validator's second turn. So a patience of a minute bought fifteen waits of 4 s, and each validator that was left went on gathering, for nobody.
 
-**Status: open.** Keep the requests to silent validators open, and take a late answer. With a prototype, the real audit passed in 23 to 30 s. Until then, name one validator.
+**Fix.** Requests stay open, and a late answer counts at once. The wait for the next validator doubles with every two that are silent, and trials of others grow rarer while none passes.
+The audit has ten times its patience while most of those that it has asked are silent about the block, and yet answer a question that waits for nothing. An honest validator answers in the end, so liars cannot keep that up.
 
-**Test.** `TestAnAuditWaitsForABlockThatEveryValidatorIsSlowToGather` has every validator take 5 s. It passes with 7 of them, and is expected to fail with 56. With the prototype, both pass.
-With 28 it sometimes passed. A wait also ends a turn, which skips another validator, so a second turn can come just in time.
+The real audit now passes in 26 s, for which 4 validators fetch 21 MB. That is one run. In simulation, twelve answers of 5 to 40 s each take 19 to 24 gatherings.
+
+A client's fetches of profiles and old headers now remember when all validators are slow. With answers of 1.3 to 2.6 s, they asked five to eight validators for each thing, and now ask under two.
+
+**Cost.** An audit of a fleet that runs, and never gives a block, ends after ten minutes in place of one. A validator that needs longer than that for one answer is still given up on.
+
+**Tests.** `TestAnAuditWaitsForABlockThatEveryValidatorIsSlowToGather`, `TestAnAuditOutlastsAnySlownessAndMakesFewGather` and `TestFewAreAskedForOneThingWhenAllAreSlow` fail without the fix.
+`TestSilentLiarsDoNotProlongAnAuditOfABlockThatIsNotToBeHad` and `TestLiarsCannotMakeAFetchPatient` bound what liars gain.
+
+## Open: gateways that learn, and receipts
+
+They succeed, but still make many validators gather the same shards. For one gateway to learn 10 MB, 19 validators fetched 92 MB. A receipt that took 3 s was asked of eight.
+A learner does not use those fetches. It follows two validators, replaces all of them after 1, 2 and 4 s without a block, and tries another every second.
+Making only those trials rarer gained nothing: 16 to 20 validators, in three runs. `TestALearnerMakesFewValidatorsGatherTheSameShards` is expected to fail.
+[A patch](../fewer-gatherers.patch) that also keeps the sources passes it, and the writer's other tests. With it, 9 and 15 real validators fetched 52 MB, and the gateway learnt in 22 and 25 s, against 26. It has not run in the simulator.
