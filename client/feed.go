@@ -137,7 +137,7 @@ func (f *feeder) deliver(s stretch) {
 		if f.running.Err() != nil || !f.options.RawFeed && !f.judge(&news) || !f.call(&news) {
 			return
 		}
-		for len(f.feed) > 0 && (len(f.owed.stretches)+len(s.news) > 1 || f.losing > mostLosing) {
+		for len(f.feed) > 0 && (len(f.owed.stretches)+len(s.news) > 1 || f.losing > mostLosing && len(f.feed) > feedBacklog/2) {
 			f.owe(<-f.feed)
 		}
 	}

@@ -155,6 +155,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [A caller could take the key of a gateway's own entry](keys-that-callers-cannot-take.md): revocations and deposits now have keys that nobody can foresee.
 - [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
 - [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
+- [Bounds that follow the seal, in the client](bounds-that-follow-the-seal-in-the-client.md): the wait and the room grow with the time that bundles take, and not with a backlog.
 - [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
 - [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.
 - [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.

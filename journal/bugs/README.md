@@ -484,7 +484,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1086: a TxId that got RJCT was paid later, if its UETR was rejected at the same time](bug-1086-a-rivals-rejection-passed-for-ones-own.md)
 - [1120: on a long link, a forwarder's window stayed narrow](bug-1120-a-forwarders-window-stayed-narrow.md)
 - [1124: validators that an order had removed ruled that order out](bug-1124-removed-validators-rule-out-their-order.md)
-- [881: the room for memos keeps a processor below its peak (open)](bug-881-memos-cap-a-processor.md)
+- [881: the room for memos keeps a processor below its peak (partly open)](bug-881-memos-cap-a-processor.md)
 - [882: one payer's large file made others' instant payments time out](bug-882-a-large-file-hides-other-payers.md)
 - [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
 - [891: under the instant preset, one payer can stop a payee's own payments (open)](bug-891-a-flood-holds-up-its-payee.md)

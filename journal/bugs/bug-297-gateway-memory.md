@@ -29,3 +29,10 @@ Counting it as the largest until it ended was tried first, and let four slow upl
 | On the branch | Nothing | 816 ms | 410 |
 
 It was not kept. A payer would then slow every list for ever, a hold can outlast a horizon, and a Go client has no history.
+
+**It came back** when a busy program was allowed 32 MiB of garbage for each core, and the guide was changed to match. The sixteen clients then brought it to 455 to 461 MB on five cores, and now bring it to 317 to 321.
+That garbage no longer takes a heap beyond 224 MiB, except by half of what must be scanned, and the pace is set after each collection. Updates that nobody looks for are kept for a second, and spare lists no longer hold on to memos.
+`TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos` and `TestFewBlocksAreKeptUntilOneIsLookedFor` show the first two. The cost is more collections: they were a quarter of the CPU of a gateway with 75,000 memos a second.
+
+**Still over 400 MB.** A gateway took 540 MiB when it fell behind 84,000 memos a second under the instant preset, and 576 with `--max-pending` nearly full. No test shows those.
+`scripts/instant.sh 84000` was not repeated, since it needs 32 cores. At 40,000 on two cores, far behind, a gateway with 2.5 million accounts took 390 MiB, and 425 before.

@@ -14,5 +14,7 @@ Of one processor's 100,000 transfers a second, 50 to 73% were carried. Of four p
 **Status: open.** Make the `Span` at least two measured heights, and let the budget cover them. Voters check the pace, so the old and the new must still agree in a rolling upgrade. Make the client's 2 s follow the time that its bundles take.
 On real validators, twice the `Span` carried 69% of the 7 MB, eight times the least budget 59%, and both 99%. Without the client's limits, 94 to 99% of the transfers were carried.
 
-**Tests.** Both are expected to fail. In `TestSealsOfOverASecondDoNotCutTheRate`, heights of 1.5 s carry 59% of the load. It passes with twice the `Span`, so it does not show the budget's part.
-In `TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad`, a log answers everything after 3 s, and the client accepts 64% of the load. It passes without the rule.
+**Tests.** One is expected to fail. In `TestSealsOfOverASecondDoNotCutTheRate`, heights of 1.5 s carry 59% of the load. It passes with twice the `Span`, so it does not show the budget's part.
+
+**The client's half is fixed.** An entry is late only after twice the time that bundles lately take: see [the journal](../bounds-that-follow-the-seal-in-the-client.md). In `TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad` the client accepted 64% of the load, and now accepts all.
+`TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot` draws other loads and waits.

@@ -1,4 +1,4 @@
-# 881: the room for memos keeps a processor below its peak (open)
+# 881: the room for memos keeps a processor below its peak (partly open)
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -14,9 +14,12 @@ In some runs, sixty processors in one benchmark also fell behind without end. Th
 Two things slowed the sixty. Their clients shared one heap, of 8 GB, whose collections stopped the busiest one's loop. And a writer takes its own pause for a queue on the link, and then books its bundles further ahead.
 Patching out either the limit or that booking alone did not end it.
 
-**Status: open.** No fix has been tried in the product.
+**Fix.** The room follows the processor's quota and the time that its bundles take, and so do a gateway's bounds on bodies. A writer's own pauses no longer count as a queue, and room is checked before encrypting.
+A client keeps few updates until one is looked for. The finder's first script now carries 84,000 a second, with a p99 of 1.3 s. [The journal](../bounds-that-follow-the-seal-in-the-client.md) has the figures.
 
-**The fixes to try.** Scale the limit with the processor's `batch_work`. Leave a writer's own pauses out of its answers' times. Check for room before encrypting, since a refused submission is encrypted first.
+**Cost.** Pending memos can take up to twice the memory with the usual quota, and eight times with the largest. The first receipts after a minute without any may have to come from validators.
 
-**Test.** `TestAClientTakesItsPeakOfInstantPaymentsAcrossRegions` is expected to fail. A client refuses some of the 58,800 payments of 0.7 s, and takes them all if their memos are short.
-No test shows the sixty, since that depends on a machine's pauses, and came only in some runs.
+**Tests.** `TestAClientTakesItsPeakOfInstantPaymentsAcrossRegions`, `TestTheRoomForMemosFollowsTheQuotaAndTheTransitWithinLimits`, `TestTheRoomForBodiesFollowsWhatTheLogCarries`,
+`TestOnlyTheLinksPartOfAnAnswersTimeShowsAQueue`, `TestARefusedSubmissionIsNotPrepared` and `TestFewBlocksAreKeptUntilOneIsLookedFor`.
+
+**Still open.** The sixty processors, and that rate through a gateway. No test shows either, since they depend on a machine's cores.

@@ -12,12 +12,13 @@ No one member is supposed to be able to stop another.
 **The second part.** A bookmark has every open hold, so with many holds they come less often (`internal/protocol/chain/bookmark.go`). With four million, one comes in 64 million entries, and a restart at the peak may execute minutes of the log.
 That was not seen: with eight million holds, a killed validator voted again within 10 s.
 
-**Status: open.** No fix has been tried.
+**Fix of the first part.** The loop waits only for a feed that goes twice as fast as the log, or that is stuck in one call for 128 blocks. What a slower feed is owed is kept in 32 MiB, and beyond that is read again.
+The cost is that second reading. The finder's flood was not repeated, since it needs ten cores. **The second part is open.**
 
-**The fixes to try.** Let the loop go on past a slow feed, and read what the feed is owed again, as it does while the feed waits for a verdict. Have a bookmark keep only the holds that have changed since the last.
+**The fix to try.** Have a bookmark keep only the holds that have changed since the last.
 
-**Test.** `TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork` is expected to fail. In simulated time it gives blocks to a feed at the finder's two rates, and the loop falls ever further behind. It does not measure the history itself.
-`TestOpenHoldsDoNotPutOffABookmark` shows the second part with 70,000 holds, and is expected to fail too.
+**Test.** `TestAPayersFloodDoesNotHoldUpItsPayeesOwnWork` gives blocks to a feed at the finder's two rates, in simulated time. `TestTheLoopWaitsOnlyForAFeedThatGainsOnTheLog` draws other speeds, and `TestAFeedThatIsSlowerThanTheLogGetsEveryBlockLater` has a whole client.
+`TestOpenHoldsDoNotPutOffABookmark` shows the second part with 70,000 holds, and is expected to fail.
 
 **The second part, measured.** `BenchmarkAStartWithManyHolds` has four million holds. On three cores a start executed a transfer in 0.18 to 0.21 µs, and a hold in 0.39 to 0.47 µs. A bookmark took 137 MiB, 30 ms of the loop, and 0.35 s to encode.
 Bookmarks are 16 to 32 entries apart for each open hold. So a start executes for at most 12 to 30 s with four million holds, and twice that just above. Minutes take over eight million, and checkpoints that are as rare. It is not changed:
