@@ -62,5 +62,5 @@ func (s *State) beatsWith(h *proof.Header) []beat {
 
 // tuning3 is the tuning that protocol 3 replays. It must never change.
 func tuning3(params ledger.Params) Tuning {
-	return Tuning{params, max(params.Window*5/12, min(params.Window, 8)), max(700*time.Millisecond, 8*params.Round), 2}
+	return Tuning{params: params, Most: max(params.Window*5/12, min(params.Window, 8)), Span: max(700*time.Millisecond, 8*params.Round), Spare: 2}
 }

@@ -24,6 +24,8 @@ const (
 	spansRemembered = 4
 	// leastRounds is how many rounds' batches it takes to account for a whole budget.
 	leastRounds = 6
+	// phasesOnTheWay is about how many phases of a seal pass from a bundle's signing to its update.
+	phasesOnTheWay = 7
 	// bursts is how many processors are expected to want the unused budget at once.
 	bursts = 4
 )
@@ -76,12 +78,17 @@ func (g *Gauge) Sealed(s *env.Summary) {
 }
 
 // budget returns how many bytes may be on their way. A fleet that is slow for another reason than its load must not
-// throttle itself, so that is at least what full batches carry in a third of a span. Only signs of a queue make it less.
+// throttle itself, so that is at least what full batches carry in a third of the way. Only signs of a queue make it less.
+// The way takes a span, or longer if even the quickest votes are slow.
 func (g *Gauge) budget() float64 {
 	params := g.env.Params
-	least := float64(params.BatchBytes) * float64(params.Wave) * float64(g.span/3) / float64(params.Round)
+	way := min(max(g.span, phasesOnTheWay*g.pace.Phase()), mostSpans*g.span)
+	least := float64(params.BatchBytes) * float64(params.Wave) * float64(way/3) / float64(params.Round)
 	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all) + g.delayed()
 }
+
+// Strain shows a queue: before the processor, on the links, or of bytes that were sent without credit. It is at least 1.
+func (g *Gauge) Strain() float64 { return max(g.pace.Strain(), g.backlog().all/g.budget()) }
 
 // Advise tells a processor its credit. Writers of older protocols could not read that.
 func (g *Gauge) Advise(to wire.Peer) {

@@ -77,10 +77,13 @@ func (p *Pacemaker) SawClosing(slot *proof.Filled, came bool, draftAt time.Time)
 	n.futile = long && slot.Round%(2*params.Window) >= max(params.Window/4, params.Cycle())
 }
 
+// Phase returns the least that a vote of the fleet has lately taken. It has no work in it, so a load hardly lengthens it.
+func (p *Pacemaker) Phase() time.Duration { return slices.Min(p.trips.commits[:]) }
+
 // trip returns the estimate, or zero if the configured times will do.
 func (p *Pacemaker) trip() time.Duration {
 	t := &p.trips
-	trip := slices.Min(t.commits[:])
+	trip := p.Phase()
 	for c := range p.env.Params.Committees {
 		if n := &t.needs[c]; n.trip > 0 && (t.drafted.Has(int(c)) || !n.futile && !p.spared(int(c))) {
 			trip = max(trip, n.left(p.env.Now))
@@ -110,7 +113,7 @@ func (p *Pacemaker) DeadlinesFor(committee int) env.Deadlines {
 	if !p.trips.needs[committee].futile {
 		return p.env.Timing
 	}
-	return p.deadlines(p.bounded(slices.Min(p.trips.commits[:])))
+	return p.deadlines(p.bounded(p.Phase()))
 }
 
 func (p *Pacemaker) bounded(trip time.Duration) time.Duration {
