@@ -11,6 +11,7 @@ type
     IgnoreLock,        -- Members prepare any batch, whatever the NewView locks.
     CommitUncertified, -- A member votes for a header without checking the slot's certificate.
     CommitInLeftView,  -- It votes on a certificate from a view that it has left.
+    LogAfterReport,    -- It logs what it holds of a view only after it has reported, and then votes on that.
     CommitUnlogged,    -- It does not log the certificate, and so does not report it.
     CommitStaysBehind, -- It votes on a certificate from a later view, and stays in its own.
     CommitAnyView,     -- It takes a certificate for the same digest from a view that the header does not name.
@@ -121,18 +122,32 @@ ruleset m: Member do
   alias me: members[m] do
     rule "the slot comes into the window" !me.open ==> begin me.open := true; end;
 
-    ruleset view: View do
-      rule "leave for a later view, and report" me.view < view ==>
+    -- It first logs the certificate that it holds, if that is of a view that it leaves now.
+    ruleset view: View; held: ViewOrNone; d: Digest do
+      rule "leave for a later view, and report"
+        me.view < view & (held = NO_VIEW | (me.open & me.view <= held & held < view & Certified(held, d)))
+      ==>
+      var before: ViewOrNone;
       begin
+        before := me.logged;
+        if held != NO_VIEW then
+          me.logged := held;
+          me.digest := d;
+        end;
         me.view := view;
         me.voted := false;
         if me.open then
           me.reports[view].sent := true;
-          me.reports[view].carried := me.logged;
+          me.reports[view].carried := FLAW = LogAfterReport ? before : me.logged;
         else
           me.blind[view] := true;
         end;
       end;
+    end;
+
+    rule "commit what it has logged, in whatever view it is now" me.logged != NO_VIEW ==>
+    begin
+      me.commits[me.logged][me.digest] := true;
     end;
 
     ruleset d: Digest do

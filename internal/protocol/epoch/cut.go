@@ -11,8 +11,8 @@ import (
 // As many others then have no vote to spare, and every header waits for each of their members.
 // The next epoch has only the rounds that were cut off, and cannot be cut. So liars gain one draw for each that is due anyway.
 
-// leastLost committees without a quorum are worth a draw, if they are also a sixteenth of all.
-const leastLost = 3
+// leastLost committees without a quorum are worth a draw, if they are also a sixteenth of all. Protocol 6 asks for one more.
+const leastLost = 2
 
 // cutIfStarved ends the epoch with the present window, if it has been starved for the last.
 // No member can have voted beyond that. The log's first window does not count, since members that miss the first blocks abstain for that long.
@@ -41,5 +41,9 @@ func (s *State) starved(params ledger.Params, rules ledger.Protocol) bool {
 			lost++
 		}
 	}
-	return rules >= ledger.Protocol6 && lost >= max(leastLost, len(s.Plan.Committees)/16)
+	least := leastLost
+	if rules == ledger.Protocol6 {
+		least++
+	}
+	return rules >= ledger.Protocol6 && lost >= max(least, len(s.Plan.Committees)/16)
 }

@@ -128,19 +128,22 @@ func (f *fleet) losing(committees, left int) {
 	}
 }
 
-func TestItTakesThreeCommitteesThatAreAVoteShortToCutAnEpoch(t *testing.T) {
+func TestItTakesSeveralCommitteesThatAreAVoteShortToCutAnEpoch(t *testing.T) {
 	t.Parallel()
 	shape := full
 	shape.EpochRounds = 400
-	roster := testnet.New(shape).Roster
-	quorum := ledger.Quorum(int(roster.Genesis.Params.CommitteeSize))
-	for _, c := range []struct {
-		committees, left int
-		cut              bool
-	}{{2, 0, false}, {3, quorum, false}, {3, quorum - 1, true}} {
-		f := newFleet(t, roster)
-		if f.losing(c.committees, c.left); (f.Round < 400) != c.cut {
-			t.Errorf("with %d committees of %d members, the epoch ended at round %d", c.committees, c.left, f.Round)
+	for rules, least := range map[ledger.Protocol]int{ledger.Protocol6: 3, ledger.Protocol7: 2} {
+		shape.Protocol = rules
+		roster := testnet.New(shape).Roster
+		quorum := ledger.Quorum(int(roster.Genesis.Params.CommitteeSize))
+		for _, c := range []struct {
+			committees, left int
+			cut              bool
+		}{{least - 1, 0, false}, {least, quorum, false}, {least, quorum - 1, true}} {
+			f := newFleet(t, roster)
+			if f.losing(c.committees, c.left); (f.Round < 400) != c.cut {
+				t.Errorf("protocol %d: with %d committees of %d members, the epoch ended at round %d", rules, c.committees, c.left, f.Round)
+			}
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/grid"
 )
 
-// byteTime is the most that a byte of the backlog can explain of a wait. A starved validator needs about half of that.
-const byteTime = 250 * time.Nanosecond
+// ByteTime is the most that a byte of the backlog can explain of a wait. A starved validator needs about half of that.
+const ByteTime = 250 * time.Nanosecond
 
 // A fence helps only if other slots are ready. If all are late, it throws away what everyone has paid for, and the next are later still.
 // So deadlines follow how long the oldest slots have waited for their certificates, as far as the backlog explains that.
@@ -56,5 +56,5 @@ func (g *Gauge) explained(wait time.Duration) time.Duration {
 	if wait < g.env.Timing.Fence/2 {
 		return 0
 	}
-	return min(wait, time.Duration(g.backlog().all)*byteTime)
+	return min(wait, time.Duration(g.backlog().all)*ByteTime)
 }
