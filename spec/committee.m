@@ -122,7 +122,8 @@ ruleset m: Member do
   alias me: members[m] do
     rule "the slot comes into the window" !me.open ==> begin me.open := true; end;
 
-    -- It first logs the certificate that it holds, if that is of a view that it leaves now.
+    -- It first logs the certificate that it holds, if that is of a view that it leaves now. It may send that commit vote
+    -- at any later time, and votes are never lost here, so it counts from now.
     ruleset view: View; held: ViewOrNone; d: Digest do
       rule "leave for a later view, and report"
         me.view < view & (held = NO_VIEW | (me.open & me.view <= held & held < view & Certified(held, d)))
@@ -133,6 +134,7 @@ ruleset m: Member do
         if held != NO_VIEW then
           me.logged := held;
           me.digest := d;
+          me.commits[held][d] := true;
         end;
         me.view := view;
         me.voted := false;
@@ -143,11 +145,6 @@ ruleset m: Member do
           me.blind[view] := true;
         end;
       end;
-    end;
-
-    rule "commit what it has logged, in whatever view it is now" me.logged != NO_VIEW ==>
-    begin
-      me.commits[me.logged][me.digest] := true;
     end;
 
     ruleset d: Digest do
