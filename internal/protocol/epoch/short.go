@@ -60,3 +60,14 @@ func (s *State) signers(committee int) (count int) {
 	}
 	return count
 }
+
+// Tight reports whether so many are absent that a quorum of the fleet needs nearly all of the others.
+func (s *State) Tight(fleet proof.Group) bool {
+	absent := 0
+	for _, id := range fleet.Members {
+		if s.Absent(id) {
+			absent++
+		}
+	}
+	return 3*absent >= 2*fleet.Blocking()
+}
