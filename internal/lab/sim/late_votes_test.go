@@ -5,8 +5,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // Six of one committee's ten do not commit. Twelve members of the others stay away, or come one by one. The header needs none of those.
@@ -34,7 +32,9 @@ func TestVotesThatAHeaderDoesNotNeedPutOffNoSecondTry(t *testing.T) {
 	}
 	without := untilSecondTry(func(int) time.Duration { return never })
 	with := untilSecondTry(func(nth int) time.Duration { return time.Duration(nth+1) * gap })
-	expected.Require(t, with <= without*3/2, "the second try comes after %v, and without those votes after %v", with, without)
+	if with > without*3/2 {
+		t.Errorf("the second try comes after %v, and without those votes after %v", with, without)
+	}
 }
 
 // Every committee has lost as many as it can, and one member's votes on headers take half a second. Either alone costs nothing.
@@ -67,5 +67,7 @@ func TestOneSlowMemberCostsNoLeaderWhereNoVoteIsSpare(t *testing.T) {
 		t.Fatalf("with nobody slow, %d leaders were replaced, and a round waited %v", changes, longest)
 	}
 	changes, longest := play(faults(10), late)
-	expected.Require(t, changes == 0 && longest <= time.Second, "%d sound leaders were replaced, and a round waited %v for its seal", changes, longest.Round(ms))
+	if changes > 0 || longest > time.Second {
+		t.Errorf("%d sound leaders were replaced, and a round waited %v for its seal", changes, longest.Round(ms))
+	}
 }

@@ -52,6 +52,7 @@ var Scenarios = []Scenario{
 	{"stallers", 0, longEpochs, func(w *world) { w.corrupt(w.sealLeaders(), liar{"staller", staller}) }},
 	{"overreachers", 0, shortEpochs, overreaching},
 	{"hidden-seals", 0, longEpochs, hiddenSeals},
+	{"left-views", 20, small, leftViews},
 	{"two-batches", 0, committeeOfSeven, twoBatches},
 	{"succession", 0, func(r *rand.Rand) Shape { return pick(r, small, lasting, lasting, raceable)(r) }, succession},
 	{"races", 0, raceable, racing},

@@ -5,8 +5,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // A height takes over 1.5 s, and so two take longer than a flight's span. Links and cores have room to spare.
@@ -29,7 +27,8 @@ func TestSealsOfOverASecondDoNotCutTheRate(t *testing.T) {
 			h.fail("only %d blocks were sealed in %v, which is worse than slow", heights, length)
 		}
 		// One seal more or less is a tenth of what is counted.
-		expected.Require(t, carried >= offered*85/100, "%d%% of the load is carried, with heights of %v",
-			100*carried/offered, (length / time.Duration(heights)).Round(10*ms))
+		if carried < offered*85/100 {
+			h.fail("%d%% of the load is carried, with heights of %v", 100*carried/offered, (length / time.Duration(heights)).Round(10*ms))
+		}
 	})
 }

@@ -106,3 +106,26 @@ func TestNoHeaderClosesTheGateOrAdvancesTheTimetable(t *testing.T) {
 		}
 	})
 }
+
+// Each header closes what the one before the last has opened. Only a queue is a reason for fewer rounds, and every voter admits that choice.
+func TestSlowHeightsShrinkTheFlightOnlyUnderStrain(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 200 {
+		protocol := [...]ledger.Protocol{ledger.Protocol6, ledger.Protocol7}[random.IntN(2)]
+		height, strain := time.Duration(1300+random.IntN(700))*time.Millisecond, [...]float64{1, 2.5 + random.Float64()}[random.IntN(2)]
+		table := newTimetable(protocol)
+		table.choose = func(h *proof.Header) proof.Pace {
+			h.Pace = table.tuning().Stretched(table.State, h, strain).Pace(table.State, h)
+			if err := table.tuning().Admit(table.State, h); err != nil {
+				t.Fatalf("protocol %d, heights of %v, strain %v: %v", protocol, height, strain, err)
+			}
+			return h.Pace
+		}
+		for range 40 {
+			table.seal(height, uint64(table.Flight+1)/2)
+		}
+		if whole := uint64(table.Flight) == table.tuning().Most; whole != (protocol == ledger.Protocol7 && strain == 1) {
+			t.Errorf("protocol %d, heights of %v, strain %v: the flight is %d", protocol, height, strain, table.Flight)
+		}
+	}
+}
