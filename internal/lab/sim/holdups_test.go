@@ -92,7 +92,7 @@ func TestALeaderIsNotBlamedWhenEveryVoteBecomesSlow(t *testing.T) {
 	})
 }
 
-func TestASlowLeaderIsReplacedBetweenTwoHeights(t *testing.T) {
+func TestALeaderThatAloneIsSlowIsReplaced(t *testing.T) {
 	forSeeds(t, Shape{Committees: 4, Size: 7}, func(h *timed) {
 		for _, m := range h.machines {
 			m.detour = 5 * ms
@@ -108,15 +108,9 @@ func TestASlowLeaderIsReplacedBetweenTwoHeights(t *testing.T) {
 					hear(from, message)
 				}
 			}
-			from := h.referee.height()
 			if h.paySteadily(6 * time.Second); h.referee.leader() == leader.id {
 				h.fail("validator %d adds %v to each height, and still leads", leader.id, late)
 			}
-			longest := time.Duration(0)
-			for height := from + 1; height <= h.referee.height(); height++ {
-				longest = max(longest, h.referee.log[height].at-h.referee.log[height-1].at)
-			}
-			t.Log(longest-late, h.result.Events["second_try"])
 		}
 	})
 }
