@@ -492,10 +492,10 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [116: a repair left most of its budget unused](bug-116-a-repair-leaves-its-budget-unused.md)
 - [116: one late volume made most of a fleet code everything for five minutes](bug-116-one-late-volume.md)
 - [116: menders saved nothing on crowded machines](bug-116-menders-saved-nothing.md)
-- [880: slow seals cut the rate, while cores are idle (open)](bug-880-slow-seals-cut-the-rate.md)
+- [880: slow seals cut the rate, while cores are idle](bug-880-slow-seals-cut-the-rate.md)
 - [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
-- [885: votes that a header does not need put off its second try (open)](bug-885-late-votes-put-off-the-second-try.md)
-- [886: where no vote is spare, one slow member holds up every header and costs a sound leader (open)](bug-886-one-slow-member-costs-a-leader.md)
+- [885: votes that a header does not need put off its second try](bug-885-late-votes-put-off-the-second-try.md)
+- [886: where no vote is spare, one slow member holds up every header and costs a sound leader](bug-886-one-slow-member-costs-a-leader.md)
 - [887: an audit gave up if every validator needed over 4 s for a coded block](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
 - [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)

@@ -1,4 +1,4 @@
-# 880: slow seals cut the rate, while cores are idle (open)
+# 880: slow seals cut the rate, while cores are idle
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -11,10 +11,16 @@ Of one processor's 100,000 transfers a second, 50 to 73% were carried. Of four p
   Batches cannot be fuller to make up for that, since `batch_work` is for each batch. Once the flight is whole, the budget of credit can bind next.
 - Once an entry has waited for 2 s, a client accepts only an eighth of `MaxPending` (`client/inbox.go`). With slow seals every entry waits that long, so the rule never lifts.
 
-**Status: open.** Make the `Span` at least two measured heights, and let the budget cover them. Voters check the pace, so the old and the new must still agree in a rolling upgrade. Make the client's 2 s follow the time that its bundles take.
-On real validators, twice the `Span` carried 69% of the 7 MB, eight times the least budget 59%, and both 99%. Without the client's limits, 94 to 99% of the transfers were carried.
+**Fix.** There were two more causes, which showed once those were gone. [The journal](../a-slow-seal-slows-no-other.md) has the figures.
 
-**Tests.** One is expected to fail. In `TestSealsOfOverASecondDoNotCutTheRate`, heights of 1.5 s carry 59% of the load. It passes with twice the `Span`, so it does not show the budget's part.
+- Under protocol 7 the `Span` covers the last two heights, unless the leader sees a queue. Voters admit anything between the two choices. Protocol 6 keeps its rule, so that old and new programs agree.
+- The least budget grows with the quickest of the last eight second phases.
+- A writer booked only ten rounds beyond the gate, while a slow seal opens up to 36 and has them filled at once. It now books as many as the last headers closed.
+- A leader drafted as soon as the first of those rounds was certified, so headers of 1 and of 35 rounds alternated. It now waits briefly for the rest.
+
+**Cost.** A lying leader can keep the flight whole in a starved fleet, and can widen the budget by slow second phases, for as long as voters bear with it.
+
+**Tests.** `TestSealsOfOverASecondDoNotCutTheRate` carried 59% of its load, and `TestSlowHeightsShrinkTheFlightOnlyUnderStrain` draws heights and strains.
 
 **The client's half is fixed.** An entry is late only after twice the time that bundles lately take: see [the journal](../bounds-that-follow-the-seal-in-the-client.md). In `TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad` the client accepted 64% of the load, and now accepts all.
 `TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot` draws other loads and waits.

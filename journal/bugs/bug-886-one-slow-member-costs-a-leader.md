@@ -1,4 +1,4 @@
-# 886: where no vote is spare, one slow member holds up every header and costs a sound leader (open)
+# 886: where no vote is spare, one slow member holds up every header and costs a sound leader
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -8,8 +8,11 @@ One slow member of a committee of exactly twenty held a header for 962 ms. Seven
 **Cause.** A header needs a quorum of every committee under it, so it waits for the slowest member of one that has no vote to spare. Writers go round such a committee only if most of its lane is better off.
 Voters cannot see whom the leader waits for, and charge the time to it (`seal/conduct.go`). The next leader must wait for the same member.
 
-**Status: open.** Let a committee commit its slot by itself, so that a header needs only the fleet's quorum. That changes receipts, and [its gain is only estimated](../nine-down-on-slow-hosts.md#a-committees-own-commit-was-not-built).
-Excusing the leader would excuse a liar too, whose friends need only stay away.
+**Fix.** The leader sets aside a committee that has held up its headers: it fences that one's slots at once, and writers take the bundles to the rest of the lane (`seal/laggards.go`).
+Voters allow a height four times what their own committee's vote takes, in which the leader has no part. [The journal](../a-slow-seal-slows-no-other.md) has the options and the figures.
 
-**Test.** `TestOneSlowMemberCostsNoLeaderWhereNoVoteIsSpare` is expected to fail. Three of every ten are dead, and one member's votes take 500 ms. A leader is replaced, and a round waits 1.44 s, against the target of 1 s.
-With either fault alone, none is replaced, and rounds wait 0.14 s. Votes that took 300 or 400 ms cost a leader too. With 700 ms, or in committees of seven, a second try benched that committee instead.
+**Cost, and what is left.** The first slow vote still holds up one header, for up to 625 ms beyond the fleet's quorum. The bundles in that committee's next slots are sent again.
+A leader spends only two strikes so, which is two committees of a full fleet. A member that the fleet's own quorum needs is waited for in any case.
+
+**Tests.** In `TestOneSlowMemberCostsNoLeaderWhereNoVoteIsSpare`, a leader was replaced and a round waited 1.44 s. Now none is, and it waits under a second.
+`TestACommitteeThatWasSetAsideOrdersAgainOnceItIsPrompt` and `TestALeaderIsNotBlamedWhenEveryVoteBecomesSlow` draw the delays, and fail without the fix. `TestALeaderThatAloneIsSlowIsReplaced` is their control.
