@@ -92,6 +92,36 @@ func TestALeaderIsNotBlamedWhenEveryVoteBecomesSlow(t *testing.T) {
 	})
 }
 
+// hearLate has votes of one kind reach a machine's core late.
+func (h *timed) hearLate(m *machine, late time.Duration, fleet bool) {
+	hear := m.hear
+	m.hear = func(from wire.Peer, message wire.Message) {
+		if v, votes := message.(*wire.Vote); votes && (v.Committee == proof.Fleet) == fleet && v.Phase == proof.Prepare {
+			h.after(late, func() { hear(from, message); m.process.stir() })
+		} else {
+			hear(from, message)
+		}
+	}
+}
+
+// Members take their own committee's pace for the fleet's.
+func TestTwoSlowLeadersOfCommitteesKeepNoSlowLeaderOfTheSeal(t *testing.T) {
+	t.Parallel()
+	for _, committees := range []int{2, 3, 4, 8} {
+		playTimed(t, 1, Shape{Committees: committees, Size: 7}, func(h *timed) {
+			h.changeLeader()
+			at, leader := h.referee.head().Epoch, h.byID[h.referee.leader()]
+			for c := range 2 {
+				h.hearLate(h.byID[at.Leader(at.Plan, c)], h.between(100*ms, 130*ms), false)
+			}
+			h.hearLate(leader, h.between(280*ms, 330*ms), true)
+			if h.paySteadily(6 * time.Second); h.referee.leader() == leader.id {
+				h.fail("with %d committees, it still leads", committees)
+			}
+		})
+	}
+}
+
 func TestALeaderThatAloneIsSlowIsReplaced(t *testing.T) {
 	forSeeds(t, Shape{Committees: 4, Size: 7}, func(h *timed) {
 		for _, m := range h.machines {
@@ -100,14 +130,7 @@ func TestALeaderThatAloneIsSlowIsReplaced(t *testing.T) {
 		h.changeLeader()
 		for range 3 {
 			leader, late := h.byID[h.referee.leader()], h.between(220*ms, 270*ms)
-			hear := leader.hear
-			leader.hear = func(from wire.Peer, message wire.Message) {
-				if v, votes := message.(*wire.Vote); votes && v.Committee == proof.Fleet && v.Phase == proof.Prepare {
-					h.after(late, func() { hear(from, message); leader.process.stir() })
-				} else {
-					hear(from, message)
-				}
-			}
+			h.hearLate(leader, late, true)
 			if h.paySteadily(6 * time.Second); h.referee.leader() == leader.id {
 				h.fail("validator %d adds %v to each height, and still leads", leader.id, late)
 			}
