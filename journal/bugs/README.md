@@ -513,3 +513,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1220: a standby on a copy of the writer's folder consented to a second log](bug-1220-a-copied-folder-counted-as-the-writer.md)
 - [1260: a header that named three views made a member panic](bug-1260-a-header-of-three-views.md)
 - [1261: slow leaders of committees kept a slow leader of the seal in office](bug-1261-slow-committees-kept-a-slow-leader.md)
+- [1262: voters refused an honest leader's longer flight](bug-1262-an-honest-flight-was-refused.md)

@@ -92,6 +92,9 @@ func TestNoAdmittedPaceKeepsAnHonestLeaderFromTheNextHeader(t *testing.T) {
 				return errors.Join(table.CheckPace(table.params, h), voter.Admit(table.State, h))
 			}
 			table.choose = func(h *proof.Header) proof.Pace {
+				if h.Pace = voter.Stretched(table.State, h, max(3*random.Float64(), 1)).Pace(table.State, h); admit(h) != nil {
+					t.Fatalf("with a window of %d, header %d is refused for its span: %v", window, h.Height, admit(h))
+				}
 				honest := voter.Pace(table.State, h)
 				if h.Pace = honest; admit(h) != nil {
 					t.Fatalf("with a window of %d, honest header %d is refused: %v", window, h.Height, admit(h))
