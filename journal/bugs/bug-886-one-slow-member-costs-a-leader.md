@@ -11,7 +11,7 @@ Voters cannot see whom the leader waits for, and charge the time to it (`seal/co
 **Fix.** The leader sets aside a committee that has held up its headers: it fences that one's slots at once, and writers take the bundles to the rest of the lane (`seal/laggards.go`).
 Voters allow a height four times what their own committee's vote takes, in which the leader has no part. [The journal](../a-slow-seal-slows-no-other.md) has the options and the figures.
 
-**Cost, and what is left.** The first slow vote still holds up one header, for up to 625 ms beyond the fleet's quorum. The bundles in that committee's next slots are sent again.
+**Cost, and what is left.** The first slow vote still holds up one header, for as long as voters allow. The bundles in that committee's next slots are sent again.
 A leader spends only two strikes so, which is two committees of a full fleet. A member that the fleet's own quorum needs is waited for in any case.
 
 **Tests.** In `TestOneSlowMemberCostsNoLeaderWhereNoVoteIsSpare`, a leader was replaced and a round waited 1.44 s. Now none is, and it waits under a second.
