@@ -26,7 +26,9 @@ const (
 
 var (
 	changeLine = regexp.MustCompile(`^time=(\S+) .*msg=(` + sealView + `|` + committeeView + `) validator=(\d+) .*detail="([^"]*?)(?:, since ([^"]*))?"`)
-	figures    = regexp.MustCompile(`[0-9][0-9.]*(ms|s\b)?`)
+	// A validator that is behind enters the same view of the seal at another height, and perhaps from another view.
+	whereFrom = regexp.MustCompile(`^height \d+| replaces \d+$`)
+	figures   = regexp.MustCompile(`[0-9][0-9.]*(ms|s\b)?`)
 )
 
 // change is a change of leader, as a validator has logged it.
@@ -54,7 +56,7 @@ func (all *changes) read(path string) error {
 			if err != nil {
 				return err
 			}
-			*all = append(*all, change{at, m[2], m[3], m[4], cmp.Or(figures.ReplaceAllString(m[5], "N"), unexplained)})
+			*all = append(*all, change{at, m[2], m[3], whereFrom.ReplaceAllString(m[4], ""), cmp.Or(figures.ReplaceAllString(m[5], "N"), unexplained)})
 		}
 	}
 	return lines.Err()

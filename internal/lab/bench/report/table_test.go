@@ -28,8 +28,8 @@ func TestTheTableGivesEachFaultItsOwnWaitsAndCountsEachChangeOnce(t *testing.T) 
 	}
 	var log bytes.Buffer
 	zipped := gzip.NewWriter(&log)
-	for _, change := range []string{"validator 0 replaces 1, since " + hearsay, "validator 0 replaces 1, since it was 250ms late", secondTry} {
-		fmt.Fprintf(zipped, "time=%s level=INFO msg=seal_view validator=0 detail=\"height 7: %s\"\n", start.Add(5*time.Second).Format(time.RFC3339), change)
+	for height, change := range []string{"validator 0 replaces 1, since " + hearsay, "validator 0 replaces 1, since it was 250ms late", secondTry} {
+		fmt.Fprintf(zipped, "time=%s level=INFO msg=seal_view validator=0 detail=\"height %d: %s\"\n", start.Add(5*time.Second).Format(time.RFC3339), 7+height, change)
 	}
 	r, dir := result.Result{Start: start, Duration: 6 * time.Second, Processors: []*result.Processor{p}, Hosts: []*result.Host{host}}, t.TempDir()
 	if _, err := ReadTable(dir); err == nil {
