@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,5 +65,28 @@ func (o *overdue) alive(ctx context.Context, n *Network) int {
 	return int(count.Load())
 }
 
-// doublings says how long the next validator is awaited. The more are silent, the likelier it is that all are slow.
-func (o *overdue) doublings() int { return min(len(o.validators())/2, maxDoubled) }
+// pulses has a question that waits for nothing, for each validator that has let a whole wait pass. It tells the slow from the frozen.
+type pulses map[contact]*call
+
+func (p pulses) take(n *Network, c contact) {
+	if p[c] == nil {
+		p[c] = n.askRoutes(c)
+	}
+}
+
+func (p pulses) forget(n *Network) {
+	n.forget(slices.Collect(maps.Values(p))...)
+	clear(p)
+}
+
+// doublings says how long the next validator is awaited. It is likelier that all are slow, the more are running and yet silent, beyond
+// those that have refused. So the waits grow only while the audit has slowPatience.
+func (r *remote) doublings() int {
+	slow := -len(r.failed)
+	for c := range r.late.validators() {
+		if pulse := r.pulses[c]; pulse != nil && len(pulse.answer) > 0 {
+			slow++
+		}
+	}
+	return min(max(slow, 0)/2, maxDoubled)
+}

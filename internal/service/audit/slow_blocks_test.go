@@ -38,7 +38,7 @@ func coded(s *testnet.Sealer, old func(*wire.Blocks) (wire.Message, time.Duratio
 func never(*wire.Blocks) (wire.Message, time.Duration) { return nil, 0 }
 
 // Each validator needs five seconds to gather the first block's shards. Within the audit's patience, one of the small fleet
-// must have a second turn. None of the large one can: fifteen waits use up two validators each.
+// must have a second turn. None of the large one can.
 func TestAnAuditWaitsForABlockThatEveryValidatorIsSlowToGather(t *testing.T) {
 	for name, committees := range map[string]int{"of 7": 1, "of 56": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -114,4 +114,46 @@ func auditInVain(t *testing.T, silent int) time.Duration {
 		t.Error(err)
 	}
 	return time.Since(began)
+}
+
+// All but one archive freeze once the audit has asked for a block, or never give one. The other validators have pruned it.
+func TestSilentArchivesCostAnAuditOneShortWaitEach(t *testing.T) {
+	const silent = 9
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				s, random := logAmong(4, 3), rand.New(rand.NewPCG(seed, 1240))
+				frozen := func() reply {
+					var asked atomic.Bool
+					running := coded(s, func(*wire.Blocks) (wire.Message, time.Duration) { asked.Store(true); return nil, 0 })
+					return func(request wire.Message) (wire.Message, time.Duration) {
+						if asked.Load() {
+							return nil, 0
+						}
+						return running(request)
+					}
+				}
+				var replies []reply
+				for _, rank := range random.Perm(len(s.Network.Identities)) {
+					switch {
+					case rank < silent && seed%2 == 1 && rank%3 == 0:
+						replies = append(replies, coded(s, never))
+					case rank < silent:
+						replies = append(replies, frozen())
+					case rank == silent:
+						replies = append(replies, honestly(s, s.Blocks))
+					default:
+						replies = append(replies, coded(s, func(answer *wire.Blocks) (wire.Message, time.Duration) {
+							return &wire.Refusal{Request: answer.Request, Reason: wire.Gone}, 0
+						}))
+					}
+				}
+				began := time.Now()
+				mustSeeAll(t, s, auditOf(s, fleet(t, s, replies...).Sources()...))
+				if took := time.Since(began); seed%2 == 0 && took > silent*4*time.Second+20*time.Second {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
+	}
 }
