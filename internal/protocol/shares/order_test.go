@@ -270,3 +270,40 @@ func TestAnOrderThatMovesValidatorsWritesOverNoLastShard(t *testing.T) {
 		t.Errorf("in four runs, %v blocks that the disks had before the order are gone", lost)
 	}
 }
+
+// The fleet shrinks below half of its founding size, so that some shards have only one place.
+func TestMovedValidatorsOfAShrunkenFleetBecomeComplete(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := fleetOf(t, testnet.Shape{Committees: 4, Size: 4, Reserves: 24, EpochRounds: 10, Protocol: ledger.LatestProtocol})
+			f.run(20 * time.Second)
+			stay, kept, random := slices.Clone(f.members), f.members[0].gone.Last, rand.New(rand.NewPCG(seed, 1241))
+			random.Shuffle(len(stay), func(i, j int) { stay[i], stay[j] = stay[j], stay[i] })
+			f.restartLog(stay[20:]...)
+			f.run(20 * time.Second)
+			first := f.code.Shards - 1 - int(seed) // the leavers' places go round the end of a layer, so those who take them may swap shards
+			leaves := func(m *member) bool {
+				return !m.down && m.place < f.code.Shards && (m.place-first+f.code.Shards)%f.code.Shards < 4
+			}
+			removal := new(ledger.Amendment)
+			for _, m := range f.members {
+				if leaver := f.Network.Roster.Validators[m.id]; leaves(m) {
+					m.down, leaver.Removed = true, true
+					removal.Validators = append(removal.Validators, ledger.Change{ID: m.id, Validator: leaver})
+				}
+			}
+			f.Enact(f.traffic.Writer(0), removal)
+			f.run(30 * time.Second)
+			stay = slices.DeleteFunc(stay, func(m *member) bool { return m.down })
+			for _, m := range stay {
+				if s := m.Status(); s.Unchecked > 0 || kept == 0 {
+					t.Fatalf("validator %d has %+v", m.id, s)
+				}
+			}
+			if !f.readsAll(stay[0], kept) {
+				t.Error("some kept blocks are not served")
+			}
+		})
+	}
+}

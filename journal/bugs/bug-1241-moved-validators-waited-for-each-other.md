@@ -1,0 +1,15 @@
+# 1241: moved validators waited for each other
+
+Date: 2027-01-10. Commit: c05cbc74. Status: current.
+
+**Found by** a model that tested the fix of [814](bug-814-an-order-that-removed-validators-hid-shares.md), which caused it.
+
+**How it showed.** A fleet of 36 shrank to 16 by ordinary amendments. Moved validators stayed incomplete for good, also after a restart. No block was lost.
+
+**Cause.** A moved validator kept its former shard until another showed it the same one. Below half of the founding size, some shards have one place, and two validators can swap such places.
+
+**Fix.** If nobody shows it that shard, enough other shards to decode the volume will do. The same validators count as before: present holders, and former ones with lower IDs. So the lowest that lets go relies on shards that stay.
+
+**Cost.** Such a validator fetches a whole volume before it repairs its share, for four volumes at a time. After a disaster that leaves hardly more shards than a volume needs, validators can still wait for each other, since none can safely let go. Only keeping both shards would end that.
+
+**Test.** `TestMovedValidatorsOfAShrunkenFleetBecomeComplete` fails without the fix. Its first version removed validators at random, and passed without it, since swaps are rare.
