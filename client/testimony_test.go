@@ -3,11 +3,13 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
@@ -96,5 +98,48 @@ func TestAClientThatStartsWithALostSealShowsItToAllOfALargeFleet(t *testing.T) {
 		if !shown[id].Load() {
 			t.Errorf("validator %d of %d has not been shown the seal", id, len(shown))
 		}
+	}
+}
+
+// The lost blocks have amendments that stay in no message, and the validator refuses the client's key.
+func TestARefusedClientsSealComesWithLargeAmendments(t *testing.T) {
+	t.Parallel()
+	for _, sizes := range [][]int{{350}, {200, 200}, {1, 500, 1}} {
+		r := newRecording(t)
+		lost := r.Network.Sealer()
+		for i, auditors := range sizes {
+			a := new(ledger.Amendment)
+			for j := range auditors {
+				a.Auditors = append(a.Auditors, ledger.Party{Name: fmt.Sprintf("%d%063d", i, j), Key: keys.Generate().Public()})
+			}
+			lost.Seal(lost.Writer(0).Bundle(r.Network.Approve(lost.State.Books().Pending, ledger.KeyOf(uint64(i+1)), a)))
+		}
+		for lost.State.Head().Header.Roster != lost.State.Books().Pending.Hash {
+			lost.Commit(testnet.Content{Rounds: 1000})
+		}
+		heard := make(chan *wire.Status, 1024)
+		m := mesh.New(mesh.Options{
+			Key: r.Network.Identities[0], Books: r.founding, Listener: r.listeners[0], Link: func(wire.Peer, bool) {},
+			Introduced: func(m *wire.Status, _ mesh.Holder) *proof.Sealed { heard <- m; return nil },
+		})
+		go m.Serve()
+		t.Cleanup(m.Close)
+		trust := proof.Trust{Roster: lost.State.Roster(), Since: lost.State.Head().Header.Mark(), AsOf: time.Now()}
+		c, err := client.Open(client.Options{
+			Genesis: r.Network.Genesis, Key: keys.Generate(), Landmark: trust.Anchor(),
+			Index: indexWithSeal{writer.NewMemoryIndex(1), lost.State.Head()},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case got := <-heard:
+			if len(got.Amendments) != len(sizes) {
+				t.Errorf("of amendments that add %v auditors, it shows %d", sizes, len(got.Amendments))
+			}
+		case <-time.After(time.Minute):
+			t.Error("it has not introduced itself")
+		}
+		_ = c.Close()
 	}
 }

@@ -40,7 +40,7 @@ func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*le
 	case <-time.After(hearGateways):
 	}
 	roster, plan, err := flags.lastKept(ctx)
-	order.Last, order.LostKeys = plan.LastSeal, plan.LostKeys
+	order.Last, order.LostKeys, order.OldClients = plan.LastSeal, plan.LostKeys, plan.OldClients
 	return roster, order, err
 }
 

@@ -511,6 +511,10 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1202: an inquiry took a TxId for free while its tagger was still to come](bug-1202-an-inquiry-took-a-txid-for-free.md)
 - [1203: an audit's changes lacked what a restart order put in force](bug-1203-an-audits-changes-lacked-restart-orders.md)
 - [1220: a standby on a copy of the writer's folder consented to a second log](bug-1220-a-copied-folder-counted-as-the-writer.md)
+- [1240: frozen archives made an audit give up](bug-1240-frozen-archives-made-an-audit-give-up.md)
+- [1241: moved validators waited for each other](bug-1241-moved-validators-waited-for-each-other.md)
+- [1242: large amendments hid a lost rotation](bug-1242-large-amendments-hid-a-lost-rotation.md)
+- [1243: an old gateway told of no lost rotation](bug-1243-an-old-gateway-told-of-no-rotation.md)
 - [1260: a header that named three views made a member panic](bug-1260-a-header-of-three-views.md)
 - [1261: slow leaders of committees kept a slow leader of the seal in office](bug-1261-slow-committees-kept-a-slow-leader.md)
 - [1262: voters refused an honest leader's longer flight](bug-1262-an-honest-flight-was-refused.md)

@@ -105,7 +105,7 @@ func (m *Mesh) admit(tcp net.Conn) error {
 		return errStranger
 	}
 	_ = s.raw.Control(func(fd uintptr) { tune(int(fd), clientPatience) })
-	peer.Connection = m.clients.Add(1)
+	peer.Connection, c.untelling = m.clients.Add(1), !disowns(c.tls.ConnectionState().PeerCertificates[0])
 	m.attach(&link{hub: &m.hub, peer: peer}, c)
 	m.trim(c.key)
 	return nil

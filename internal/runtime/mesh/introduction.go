@@ -6,7 +6,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -34,6 +36,7 @@ var (
 	introductionID = asn1.ObjectIdentifier{2, 999, 1}
 	holderID       = asn1.ObjectIdentifier{2, 999, 2}
 	uncutID        = asn1.ObjectIdentifier{2, 999, 3}
+	disownsID      = asn1.ObjectIdentifier{2, 999, 4} // has no value, and is in every ordinary certificate: see hub.disown
 )
 
 // Holder is a client's word that the log has given its processor a key.
@@ -52,10 +55,24 @@ func (h *Holder) Code(c *canon.Codec) {
 type introduction struct {
 	head   wire.Status
 	holder Holder // zero unless it is a processor's client
-	uncut  uint32 // the length of head with all its amendments, if some were left out
+	uncut  uint32 // the length of head with more of its amendments, if some were left out
 }
 
 func (i *introduction) codeUncut(c *canon.Codec) { canon.U32(c, &i.uncut) }
+
+// cut returns a seal with as many of its latest amendments as fit in so many bytes.
+func cut(m *wire.Status, room int) *wire.Status {
+	short := *m
+	short.Amendments = nil
+	room -= len(canon.Encode(&short)) + binary.MaxVarintLen32 // for their count
+	for i, a := range slices.Backward(m.Amendments) {
+		if room -= len(canon.Encode(a)); room < 0 {
+			break
+		}
+		short.Amendments = m.Amendments[i:]
+	}
+	return &short
+}
 
 // introduce shows the last seal, and the key that this end has by that.
 func (h *hub) introduce(to wire.Peer, key keys.Public) {
@@ -66,9 +83,10 @@ func (h *hub) introduce(to wire.Peer, key keys.Public) {
 	if last == nil {
 		return
 	}
-	whole, i := canon.Encode(last), introduction{head: *last}
-	for len(i.head.Amendments) > 0 && len(canon.Encode(&i.head)) > IntroductionBytes {
-		i.head.Amendments, i.uncut = i.head.Amendments[1:], uint32(len(whole))
+	last = cut(last, uncutBytes)
+	whole, i := canon.Encode(last), introduction{head: *cut(last, IntroductionBytes)}
+	if len(i.head.Amendments) < len(last.Amendments) {
+		i.uncut = uint32(len(whole))
 	}
 	if h.holder != nil {
 		i.holder = Holder{h.holder().Processor, key}
@@ -111,6 +129,23 @@ func (h *hub) disown(c *conn, to wire.Peer, accepted keys.Public) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// Untelling lists the processors that have a client connected whose program is too old to disown a key.
+func (m *Mesh) Untelling() (processors []ledger.ProcessorID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c := range m.conns {
+		if peer := m.members[c.key]; peer.Role == wire.Processor && c.untelling {
+			processors = append(processors, ledger.ProcessorID(peer.ID))
+		}
+	}
+	slices.Sort(processors)
+	return slices.Compact(processors)
+}
+
+func disowns(certificate *x509.Certificate) bool {
+	return slices.ContainsFunc(certificate.Extensions, func(e pkix.Extension) bool { return e.Id.Equal(disownsID) })
 }
 
 func keyOf(identity *tls.Config) keys.Public {

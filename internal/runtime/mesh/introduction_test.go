@@ -62,3 +62,19 @@ func TestASurvivorWhoseKeyIsRefusedIsFoundByItsSeal(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientThatWouldNotDisownItsKeyIsListed(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	for id, key := range f.Processors[:2] {
+		p, _ := f.pool(f.Roster, key, nil)
+		if id == 1 {
+			p.identities[0].Certificates = envelop(tlsSigner{key}) // as earlier programs make it
+		}
+		p.Send(note(1), 0)
+		heard.expect(1)
+	}
+	if got := m.Untelling(); len(got) != 1 || got[0] != 1 {
+		t.Errorf("it lists %v", got)
+	}
+}

@@ -37,7 +37,7 @@ var (
 // that the peer holds it, and the sealed state says whose it is.
 func newTLS(network canon.Hash, key keys.Signer, speaks wire.Versions) *tls.Config {
 	return &tls.Config{
-		Certificates:                envelop(tlsSigner{key}),
+		Certificates:                envelop(tlsSigner{key}, pkix.Extension{Id: disownsID}),
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519}, // a stranger would choose the dearest
 		NextProtos:                  protocolNames(network, speaks),

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
@@ -29,18 +28,18 @@ func (k lostKey) isNews(h *head, p ledger.ProcessorID) bool {
 	return k.height > h.height && k.key != keys.Public{} && (book == nil || book.Key != k.key && !slices.Contains(book.Retired, k.key))
 }
 
-func (l *lostKeys) hear(scheme keys.Scheme, h *head, m *wire.Status, holder mesh.Holder) {
+// hear takes an introduction. Its amendments may begin at any roster that the log has, or that other seals have shown, which may be nil.
+func (l *lostKeys) hear(scheme keys.Scheme, h *head, shown *ledger.Roster, m *wire.Status, holder mesh.Holder) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p, k := holder.Processor, lostKey{holder.Key, m.Head.Header.Height}
 	if before := l.said[p]; !k.isNews(h, p) || before.isNews(h, p) && before.height >= k.height {
 		return
 	}
-	from := h.books.Pending
-	if former := from.Former(m.Head.Header.Roster); former != nil {
-		from = former
+	sealer := sealerOf(scheme, h.books.Pending, m)
+	if sealer == nil && shown != nil {
+		sealer = sealerOf(scheme, shown, m)
 	}
-	sealer := chain.SealerFrom(scheme, from, m.Head, m.Amendments)
 	if sealer == nil || !sealer.DescendsFrom(h.books.Roster) || p.Book() > len(sealer.Processors) {
 		return
 	}

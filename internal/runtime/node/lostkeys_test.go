@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -44,7 +45,7 @@ func TestOnlyKeysBeyondTheLogCountAsLost(t *testing.T) {
 
 		heard, kept := new(lostKeys), random.IntN(len(heads))
 		for _, w := range words {
-			heard.hear(n.Scheme, heads[kept], w.Status, w.Holder)
+			heard.hear(n.Scheme, heads[kept], nil, w.Status, w.Holder)
 		}
 		for _, h := range heads[kept:] { // it may get more blocks afterwards
 			want := map[ledger.ProcessorID]keys.Public{}
@@ -56,6 +57,28 @@ func TestOnlyKeysBeyondTheLogCountAsLost(t *testing.T) {
 			if got := heard.beyond(h); !maps.Equal(got, want) {
 				t.Errorf("seed %d: at height %d it has %v, and not %v", seed, h.height, got, want)
 			}
+		}
+	}
+}
+
+// The lost blocks have more amendments than an introduction carries. The gateway has shown them over its connection.
+func TestALostKeyIsHeardByAmendmentsThatWereShownBefore(t *testing.T) {
+	for carried := range 4 {
+		n := testnet.New(testnet.Shape{})
+		s := n.Sealer()
+		kept, holder := &head{height: s.State.Height(), books: s.State.Books()}, mesh.Holder{Key: keys.Generate().Public()}
+		for i := range uint64(4) {
+			a := &ledger.Amendment{Auditors: []ledger.Party{{Name: fmt.Sprint("added-", i), Key: keys.Generate().Public()}}}
+			s.Seal(s.Writer(0).Bundle(n.Approve(s.State.Books().Pending, ledger.KeyOf(i+1), a)))
+		}
+		last := s.State.Books().Pending
+		for s.State.Head().Header.Roster != last.Hash {
+			s.Seal()
+		}
+		heard := new(lostKeys)
+		heard.hear(n.Scheme, kept, last.After(4-carried), &wire.Status{Head: s.State.Head(), Amendments: last.Amendments[4-carried:]}, holder)
+		if heard.beyond(kept)[0] != holder.Key {
+			t.Errorf("with %d of the amendments, the introduction is not heard", carried)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/keys"
+	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -20,21 +21,29 @@ func (n *node) introduced(m *wire.Status, holder mesh.Holder) *proof.Sealed {
 	if !h.current {
 		m = n.told.complete(keys.BLS, h.books.Roster, m)
 	}
-	n.lostKeys.hear(keys.BLS, h, m, holder)
+	n.lostKeys.hear(keys.BLS, h, n.shown.Load(), m, holder)
 	if rival != nil || !h.current {
 		n.inbox.put(input{from: stranger, message: m, size: size})
 	}
 	return rival
 }
 
+// sealerOf verifies a stranger's seal, from the last roster that its amendments share with a known one. It returns nil if that fails.
+func sealerOf(scheme keys.Scheme, known *ledger.Roster, m *wire.Status) *ledger.Roster {
+	shared := known.Former(m.Head.Header.Roster)
+	for i := len(m.Amendments) - 1; shared == nil && i >= 0; i-- {
+		shared = known.Former(m.Amendments[i].Previous)
+	}
+	if shared == nil {
+		return nil
+	}
+	return chain.SealerFrom(scheme, shared, m.Head, m.Amendments)
+}
+
 // rivalOf returns a seal of this log that contradicts a stranger's, or nil. So only the holder of a seal of another log learns anything.
 func (n *node) rivalOf(m *wire.Status) (rival *proof.Sealed) {
 	h := n.feed.latest()
-	shared := h.books.Pending.Former(m.Head.Header.Roster)
-	for i := len(m.Amendments) - 1; shared == nil && i >= 0; i-- {
-		shared = h.books.Pending.Former(m.Amendments[i].Previous)
-	}
-	if shared == nil || chain.SealerFrom(keys.BLS, shared, m.Head, m.Amendments) == nil {
+	if sealerOf(keys.BLS, h.books.Pending, m) == nil {
 		return nil
 	}
 	shown := chain.PlaceOf(&m.Head.Header)

@@ -24,6 +24,30 @@ type Restart struct {
 	Approvers []string
 	// LostKeys has the keys that processors' gateways say they were given after that header.
 	LostKeys map[ledger.ProcessorID]keys.Public
+	// OldClients has the processors whose gateways are too old to say that.
+	OldClients []ledger.ProcessorID
+}
+
+// leavesKey reports whether a processor's key would go on spending, without the changes having said so.
+func (c *Changes) leavesKey(roster *ledger.Roster, p ledger.ProcessorID) bool {
+	if p.Book() > len(roster.Processors) || roster.Suspended(p) || slices.Contains(c.Suspend, p) || slices.Contains(c.Reinstate, p) {
+		return false
+	}
+	name := roster.Party(p).Name
+	return !slices.ContainsFunc(c.RekeyProcessors, func(m Member) bool { return m.Name == name && (m.Role == Authority) == (p == ledger.Authority) })
+}
+
+// checkHeard does not take the silence of a gateway that cannot tell of a lost rotation for its word that there was none.
+func (c *Changes) checkHeard(roster *ledger.Roster) error {
+	suspended := c.Unconfirmed(roster)
+	unheard := slices.DeleteFunc(slices.Clone(c.Restart.OldClients), func(p ledger.ProcessorID) bool {
+		return !c.leavesKey(roster, p) || slices.Contains(suspended, p)
+	})
+	if len(unheard) > 0 {
+		return fmt.Errorf("gateways of processors %v are too old to say whether the lost blocks replaced their keys, and to follow this order; "+
+			"have them upgraded and started again, or give each of those processors --suspend, or --reinstate if its key is unchanged", unheard)
+	}
+	return nil
 }
 
 // Unconfirmed returns the processors whose keys a restart order would set back, and of which the changes say nothing. A former key may
@@ -33,12 +57,7 @@ func (c *Changes) Unconfirmed(roster *ledger.Roster) (unconfirmed []ledger.Proce
 		return nil
 	}
 	for _, p := range slices.Sorted(maps.Keys(c.Restart.LostKeys)) {
-		if p.Book() > len(roster.Processors) || roster.Suspended(p) || slices.Contains(c.Suspend, p) || slices.Contains(c.Reinstate, p) {
-			continue
-		}
-		party := roster.Party(p)
-		rekeys := func(m Member) bool { return m.Name == party.Name && (m.Role == Authority) == (p == ledger.Authority) }
-		if party.Key != c.Restart.LostKeys[p] && !slices.ContainsFunc(c.RekeyProcessors, rekeys) {
+		if c.leavesKey(roster, p) && roster.Party(p).Key != c.Restart.LostKeys[p] {
 			unconfirmed = append(unconfirmed, p)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
@@ -161,6 +162,31 @@ func TestAnOrderSuspendsOnlyThoseWhoseKeysItWouldSetBack(t *testing.T) {
 	changes.RekeyProcessors = []founding.Member{{Role: founding.Processor, Party: roster.Party(1)}}
 	if got := changes.Unconfirmed(roster); !slices.Equal(got, []ledger.ProcessorID{ledger.Authority}) {
 		t.Errorf("with a new key for processor 1, it suspends %v", got)
+	}
+}
+
+// Each processor's gateway is old or not, and the proposer suspends it, reinstates it, or says nothing of it.
+func TestNoOrderPassesOverAGatewayThatCannotTellOfALostKey(t *testing.T) {
+	s, random := sealedLog(), rand.New(rand.NewPCG(1243, 0))
+	for range 30 {
+		changes, unheard := founding.Changes{Restart: &founding.Restart{Last: s.State.Head(), Now: time.Now()}}, false
+		for p := range ledger.ProcessorID(len(s.Network.Processors)) {
+			old := random.IntN(2) == 0
+			if old {
+				changes.Restart.OldClients = append(changes.Restart.OldClients, p)
+			}
+			switch random.IntN(3) {
+			case 0:
+				changes.Suspend = append(changes.Suspend, p)
+			case 1:
+				changes.Reinstate = append(changes.Reinstate, p)
+			default:
+				unheard = unheard || old
+			}
+		}
+		if _, err := founding.Propose(s.Network.Roster, changes); (err != nil) != unheard {
+			t.Errorf("with old gateways of %v, suspending %v and reinstating %v gives %v", changes.Restart.OldClients, changes.Suspend, changes.Reinstate, err)
+		}
 	}
 }
 
