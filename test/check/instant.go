@@ -191,7 +191,8 @@ func (j *judge) judgeMessage(o *op) {
 		right := over && o.Position == hold.Position && got.Status == map[bool]string{true: "ACSC", false: "RJCT"}[paid]
 		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
 		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) && // so it cannot be sure of the reason, and says so
-			strings.Contains(got.Text, fmt.Sprintf("logged at position %d, with a memo that this gateway", hold.Position))
+			(strings.Contains(got.Text, fmt.Sprintf("logged at position %d, with a memo that this gateway", hold.Position)) ||
+				end.Kind == "refuse" && strings.HasPrefix(got.Text, "the payee has refused it, and its reasons are in a memo"))
 		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held" || unread, "the reason came as %q", got.Text)
 	}
 }

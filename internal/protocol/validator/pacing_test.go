@@ -89,14 +89,17 @@ func TestADraftThatIsNotSealedMovesNoClock(t *testing.T) {
 	}
 }
 
-// The seal's leader may have died with the committee's.
-func TestAMemberWaitsForNoSealBeforeItComplains(t *testing.T) {
+// In another view the members could not commit that slot, and the whole fleet would need a second try.
+func TestAMemberLetsAPreparedSlotBeSealedBeforeItComplains(t *testing.T) {
 	fleet := newFleet(2, 4)
 	s := voting(t, fleet, follower(fleet, 0))
 	s.hear(s.proposal(s.batch(0), 0))
 	s.Link(s.now, s.leader(), false)
-	if s.run(0); s.vote(0, proof.Complaint).View != 1 {
-		t.Error("it does not ask for the next view")
+	if s.run(s.params.Round); s.voted(proof.Complaint) {
+		t.Fatal("it complains under a slot that it has prepared")
+	}
+	if s.sealed(testnet.Content{}); !s.voted(proof.Complaint) {
+		t.Error("it does not complain once that is sealed")
 	}
 }
 
