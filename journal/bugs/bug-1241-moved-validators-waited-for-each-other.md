@@ -4,7 +4,7 @@ Date: 2027-01-10. Commit: c05cbc74. Status: current.
 
 **Found by** a model that tested the fix of [814](bug-814-an-order-that-removed-validators-hid-shares.md), which caused it.
 
-**How it showed.** A fleet of 36 shrank to 16 by ordinary amendments. Moved validators stayed incomplete for good, also after a restart. No block was lost.
+**How it showed.** A fleet of 36 shrank to 16 by ordinary amendments. Moved validators stayed incomplete for good, also after a restart. No block was lost. Among liars, seed 9 of the simulator's `coded-history` left one incomplete too.
 
 **Cause.** A moved validator kept its former shard until another showed it the same one. Below half of the founding size, some shards have one place, and two validators can swap such places.
 
@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: c05cbc74. Status: current.
 
 **Cost.** Such a validator fetches a whole volume before it repairs its share, for four volumes at a time. After a disaster that leaves hardly more shards than a volume needs, validators can still wait for each other, since none can safely let go. Only keeping both shards would end that.
 
-**Test.** `TestMovedValidatorsOfAShrunkenFleetBecomeComplete` fails without the fix. Its first version removed validators at random, and passed without it, since swaps are rare.
+**Test.** `TestMovedValidatorsOfAShrunkenFleetBecomeComplete` fails without the fix. Its first version removed validators at random, and passed without it, since swaps are rare. That seed now passes, and so do a hundred fresh ones.

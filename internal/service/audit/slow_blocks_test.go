@@ -90,7 +90,8 @@ func TestAnAuditOutlastsAnySlownessAndMakesFewGather(t *testing.T) {
 	}
 }
 
-// Some validators are running and never give the block, and the rest refuse it. An audit picks them at random, so the median counts.
+// Some validators are running and never give the block, and the rest refuse it. An audit picks them at random, and may meet only the
+// silent at first. So two of fifteen may take as long as if all were silent.
 func TestSilentLiarsDoNotProlongAnAuditOfABlockThatIsNotToBeHad(t *testing.T) {
 	for silent, patiences := range map[int]time.Duration{18: 2, 56: 12} {
 		times := make([]time.Duration, 15)
@@ -99,7 +100,7 @@ func TestSilentLiarsDoNotProlongAnAuditOfABlockThatIsNotToBeHad(t *testing.T) {
 				t.Run(fmt.Sprint(i), func(t *testing.T) { simulate(t, func(t *testing.T) { times[i] = auditInVain(t, silent) }) })
 			}
 		})
-		if slices.Sort(times); times[len(times)/2] > patiences*audit.DefaultPatience {
+		if slices.Sort(times); times[len(times)-3] > patiences*audit.DefaultPatience || slices.Max(times) > 12*audit.DefaultPatience {
 			t.Errorf("beside %d that are silent, audits ended after %v", silent, times)
 		}
 	}
