@@ -10,10 +10,10 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **What else was weighed.** A rename leaves ctime after mtime, but not within one tick of the kernel's clock. A lease shows an open writer, but only to the file's owner.
 
-**What is left.** The watch sees no other machine's writes, so a new file on a shared volume counts as renamed.
+**Since then,** [only a proof counts](bug-1280-a-file-of-unknown-origin-passed-for-renamed.md), so a new file on a shared volume no longer passes for renamed.
 
 **Test.** `TestADirectoryThatIsHalfWrittenIsNotTakenUp`.
 
 **Cost.** Two descriptors.
 
-**Expected to fail.** `TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` shows a gateway that starts while its directory is half written, and gives a final `AC01`. The shared volume has no test.
+**Expected to fail.** `TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` shows a gateway that starts while its directory is half written, and gives a final `AC01`.

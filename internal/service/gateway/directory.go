@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ const directoryEvery = time.Second
 // directory is the last sound text of Config.DirectoryFile.
 type directory struct {
 	file     mounted.Watched
+	watcher  sync.WaitGroup
 	routes   atomic.Pointer[messages.Routes]
 	unusable atomic.Bool
 }
@@ -29,23 +31,30 @@ func openDirectory(path string) (*directory, error) {
 	if d.routes.Store(new(messages.Routes)); path == "" {
 		return d, nil
 	}
-	text, err := d.file.File.Read()
+	text, _, err := d.file.Read()
 	if err == nil {
 		_, err = d.take(text, false)
 	}
 	if err != nil {
+		d.file.Close()
 		return nil, fmt.Errorf("the directory %s: %w", path, err)
 	}
 	return d, nil
 }
 
-func (d *directory) take(text string, inPlace bool) (changed bool, _ error) {
+// close waits for the watcher, whose context must have ended.
+func (d *directory) close() {
+	d.watcher.Wait()
+	d.file.Close()
+}
+
+func (d *directory) take(text string, whole bool) (changed bool, _ error) {
 	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
 	if hash == d.routes.Load().SHA256 {
 		return false, nil
 	}
 	banks, err := iso20022.ParseDirectory([]byte(text))
-	if err == nil && inPlace {
+	if err == nil && !whole {
 		err = checkWhole(banks, d.routes.Load().Banks)
 	}
 	if err == nil {
@@ -54,13 +63,13 @@ func (d *directory) take(text string, inPlace bool) (changed bool, _ error) {
 	return err == nil, err
 }
 
-// checkWhole is for a text that was written in place, by a copy that may have stalled at the end of any row. A bank that is missing from half
+// checkWhole is for a text that may be that of a copy which has stalled at the end of any row. A bank that is missing from half
 // a file would get a rejection that is final.
 func checkWhole(banks, before iso20022.Directory) error {
 	for bic := range before {
 		if _, listed := banks[bic]; !listed {
-			return fmt.Errorf("it was written in place and lacks %s, so it may be only half written; "+
-				"if it is whole, write it beside this file and rename it", bic)
+			return fmt.Errorf("it lacks %s and was not seen to be renamed into place, so it may be only half written; "+
+				"if it is whole, write it beside this file and rename it on this machine, or restart the gateway", bic)
 		}
 	}
 	return nil
@@ -72,7 +81,6 @@ func (g *gateway) watchDirectory(ctx context.Context) {
 	if d.file.Path == "" {
 		return
 	}
-	defer d.file.Close()
 	before, _, _ := d.file.Read()
 	for tick := time.Tick(directoryEvery); ; {
 		select {
@@ -80,14 +88,14 @@ func (g *gateway) watchDirectory(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		text, inPlace, err := d.file.Read()
+		text, whole, err := d.file.Read()
 		if text != before {
 			before = text
 			continue
 		}
 		changed := false
 		if err == nil {
-			changed, err = d.take(text, inPlace)
+			changed, err = d.take(text, whole)
 		}
 		if d.unusable.Store(err != nil); err != nil {
 			remind.Do(func() {

@@ -1,0 +1,175 @@
+package mounted
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// site is a folder in which an operator replaces the file at conf/d, in one way after another.
+type site struct {
+	t     *testing.T
+	top   string
+	names int
+	look  func() // may have the file read, in the middle of a change
+}
+
+func (s *site) do(errs ...error) {
+	s.t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		s.t.Fatal(err)
+	}
+	s.look()
+}
+
+func (s *site) conf() string { return s.top + "/conf" }
+
+func (s *site) path() string { return s.top + "/conf/d" }
+
+func (s *site) target() string {
+	target, err := filepath.EvalSymlinks(s.path())
+	s.do(err)
+	return target
+}
+
+func (s *site) fresh(folder string) string {
+	s.names++
+	return fmt.Sprint(folder, "/", s.names)
+}
+
+func (s *site) folder() string {
+	folder := s.fresh(s.top)
+	s.do(os.Mkdir(folder, 0o700))
+	return folder
+}
+
+func (s *site) write(path, text string) string {
+	s.do(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func (s *site) link(to, path string) {
+	temporary := s.fresh(s.top)
+	s.do(os.Symlink(to, temporary), os.Rename(temporary, path))
+}
+
+// tick returns once the file system's clock has passed a file's last change.
+func (s *site) tick(path string) {
+	for file, _ := os.Stat(path); ; time.Sleep(time.Millisecond) {
+		if probe, _ := os.Stat(s.write(s.fresh(s.top), "")); probe.ModTime().After(file.ModTime()) {
+			return
+		}
+	}
+}
+
+// Each of these makes room for a copy, and returns where that goes. It then stalls.
+var copies = map[string]func(s *site) string{
+	"in place":    func(s *site) string { return s.path() },
+	"name anew":   func(s *site) string { s.do(os.Remove(s.path())); return s.path() },
+	"target anew": func(s *site) string { s.do(os.Remove(s.target())); return s.path() },
+	"name aside":  func(s *site) string { s.do(os.Rename(s.path(), s.fresh(s.top))); return s.path() },
+	"folder anew": func(s *site) string { s.do(os.RemoveAll(s.conf())); s.do(os.Mkdir(s.conf(), 0o700)); return s.path() },
+	"folder swapped": func(s *site) string {
+		s.do(os.RemoveAll(s.conf()))
+		s.do(os.Rename(s.folder(), s.conf()))
+		return s.path()
+	},
+	"folder linked":  func(s *site) string { s.do(os.RemoveAll(s.conf())); s.link(s.folder(), s.conf()); return s.path() },
+	"link beside":    func(s *site) string { s.link(filepath.Base(s.fresh("")), s.path()); return s.path() },
+	"link afar":      func(s *site) string { s.link(s.fresh(s.folder()), s.path()); return s.path() },
+	"after a rename": func(s *site) string { s.do(os.Rename(s.write(s.fresh(s.top), "whole"), s.path())); return s.path() },
+	"by a hard link": func(s *site) string {
+		other := s.write(s.fresh(s.folder()), "whole")
+		temporary := s.fresh(s.top)
+		s.do(os.Link(other, temporary), os.Rename(temporary, s.path()))
+		return other
+	},
+}
+
+// Each of these puts a finished text in place.
+var placings = map[string]func(s *site, text string){
+	"renamed":             func(s *site, text string) { s.do(os.Rename(s.write(s.fresh(s.conf()), text), s.path())) },
+	"renamed behind link": func(s *site, text string) { s.do(os.Rename(s.write(s.fresh(s.top), text), s.target())) },
+	"linked": func(s *site, text string) {
+		file := s.write(s.fresh(s.folder()), text)
+		s.tick(file)
+		s.link(file, s.path())
+	},
+	"by Kubernetes": func(s *site, text string) {
+		s.link(filepath.Dir(s.write(s.folder()+"/d", text)), s.conf()+"/..data")
+		s.link("..data/d", s.path())
+	},
+}
+
+func draw[V any](random *rand.Rand, from map[string]V) (string, V) {
+	names := slices.Sorted(maps.Keys(from))
+	name := names[random.IntN(len(names))]
+	return name, from[name]
+}
+
+func TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole(t *testing.T) {
+	for seed := range uint64(100) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), &site{t: t, top: t.TempDir()}
+		w, done := Watched{File: File{Path: s.path()}}, []string(nil)
+		s.look = func() {
+			if random.IntN(4) > 0 {
+				return
+			}
+			if text, whole, _ := w.Read(); whole && strings.HasPrefix(text, "half") {
+				t.Fatalf("seed %d: %q is whole during %q", seed, text, done)
+			}
+		}
+		s.do(os.Mkdir(s.conf(), 0o700))
+		s.write(s.path(), "first")
+		_, _, _ = w.Read()
+		for step := range 12 {
+			text, finished := fmt.Sprint("whole ", step), random.IntN(3) == 0
+			if finished {
+				name, place := draw(random, placings)
+				done = append(done, name)
+				place(s, text)
+			} else {
+				name, begin := draw(random, copies)
+				done, text = append(done, name), fmt.Sprint("half ", step)
+				s.write(begin(s), text)
+			}
+			for range 2 {
+				if got, whole, err := w.Read(); got != text || whole != finished {
+					t.Fatalf("seed %d: after %q it reads %q, whole %t: %v", seed, done, got, whole, err)
+				}
+			}
+		}
+		w.Close()
+	}
+}
+
+func TestARenameProvesNothingOnceEventsAreLost(t *testing.T) {
+	s := &site{t: t, top: t.TempDir(), look: func() {}}
+	s.do(os.Mkdir(s.conf(), 0o700))
+	w := Watched{File: File{Path: s.write(s.path(), "first")}}
+	defer w.Close()
+	_, _, _ = w.Read()
+	placings["renamed"](s, "whole")
+	limit, err := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+	events, _ := strconv.Atoi(strings.TrimSpace(string(limit)))
+	if err != nil || events > 1<<17 {
+		t.Skip("the kernel's queue cannot be filled")
+	}
+	for name := s.write(s.fresh(s.conf()), ""); events > 0; events -= 2 {
+		next := s.fresh(s.conf())
+		s.do(os.Rename(name, next))
+		name = next
+	}
+	s.write(s.path(), "half")
+	if text, whole, err := w.Read(); text != "half" || whole {
+		t.Errorf("it reads %q, whole %t: %v", text, whole, err)
+	}
+}
