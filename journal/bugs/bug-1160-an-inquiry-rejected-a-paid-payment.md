@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 9560faa2. Status: current.
 **Test.** `TestALaterRejectionOfAForgottenTxIdIsNotThatOfItsPayment` fails without it.
 
 **Cost.** None.
+
+**Without a UETR** the same showed as [1281](bug-1281-a-forgotten-txid-got-a-later-rejection.md).

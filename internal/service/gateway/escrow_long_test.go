@@ -333,3 +333,35 @@ func TestAnInquiryDoesNotTakeATxIdForFreeWhileItsTaggerIsToCome(t *testing.T) {
 	b.Restart(&b.Authority.Process)
 	e2e.Eventually(t, "the first answer", func() bool { return b.send(t, b.payer, both).statuses() == "RJCT AM05" })
 }
+
+// Each TxId is paid without a UETR, and then used again by a payment that fails in one way or another.
+func TestAPaymentWithOnlyAForgottenTxIdNeverGetsALaterRejection(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	reuses := map[string]string{"AM04": "5000000", "AM12": "0.0000001", "MS03": "2", "AM05": "3"} // by what the first then got
+	first := func(id string) string { return pacs008(credit(1, tag("TxId", id), "1", "")) }
+	for id := range reuses {
+		position := b.begin(t, b.payer, first(id))
+		resolve(t, b.payee, answerTo(position, position, "accept"))
+	}
+	b.Kill(&b.Authority.Process)
+	b.Gateways[0].Command = append(b.Gateways[0].Command, "--forget-lost-identifiers")
+	b.loseAll(t)
+	for id, amount := range reuses {
+		second, status := pacs008(credit(2, tag("TxId", id), amount, "")), "RJCT "+id
+		switch id {
+		case "MS03":
+			position := b.begin(t, b.payer, second)
+			resolve(t, b.payee, answerTo(position, position, "refuse"))
+		case "AM05":
+			position := b.begin(t, b.payer, second)
+			resolve(t, b.payee, answerTo(position, position, "accept"))
+			status = "ACSC"
+		}
+		want(t, "another payment under "+id, b.send(t, b.payer, second).statuses(), status)
+		want(t, "a copy of the first under "+id, b.send(t, b.payer, first(id)).statuses(), "PDNG NARR")
+		if status != "ACSC" {
+			want(t, "an inquiry by "+id, b.send(t, b.payer, pacs028(t, tag("OrgnlTxId", id))).statuses(), "PDNG NARR")
+		}
+	}
+}

@@ -45,8 +45,26 @@ func (x *exchange) inquire(ctx context.Context) error {
 		if look(i); !x.statuses[i].Final() && x.caughtUp() == nil { // another gateway may know more
 			look(i)
 		}
+		if !x.statuses[i].IsRejection() {
+			continue
+		}
+		if err := x.checkOnlyUse(&x.transactions[i].Original); err != nil {
+			x.statuses[i] = undecidedBy(err)
+		}
 	}
 	return nil
+}
+
+// checkOnlyUse fails if a payment is named by only its TxId, and one that is paid may have that too, under a lost tagger.
+func (s *Service) checkOnlyUse(o *iso20022.Original) error {
+	if o.Key != (ledger.Key{}) || len(o.Positions) > 0 {
+		return nil
+	}
+	_, lost, err := s.escrow.Taggers()
+	if err == nil && len(lost) > 0 {
+		return errLostName
+	}
+	return err
 }
 
 // rejectionOfEither returns a final status if an inquiry's UETR or its TxId is rejected. It is the one that a payment with both would get.

@@ -53,6 +53,11 @@ type facts struct {
 // isInLog reports whether the log has any of the transaction's keys, or may soon.
 func (f *facts) isInLog() bool { return f.taken.Position != 0 || f.lookAlike != 0 || f.underWay }
 
+// mayBeReused reports whether the transaction may be logged under a lost tagger, and another has been given its identifier since.
+func (f *facts) mayBeReused(t *iso20022.Transaction) bool {
+	return t.Derived && f.lookAlike != 0 && f.lookAlike < f.taken.Position && f.holder != nil && f.holder.likeness == another
+}
+
 // holder is a logged entry that has taken a transaction's key, by itself or by a claim in its chain.
 type holder struct {
 	ledger.Logged
@@ -92,7 +97,7 @@ type verdict struct {
 // decide is for a transaction that has keys. Whatever is logged under them comes before any fault.
 func decide(t *iso20022.Transaction, f *facts) verdict {
 	switch {
-	case f.taken.Position != 0:
+	case f.taken.Position != 0 && !f.mayBeReused(t):
 		return decideTaken(t, f)
 	case f.rejectedBefore != "":
 		return verdict{status: rejectedBefore(t, f.rejectedBefore, "")}
