@@ -1,7 +1,5 @@
 package client
 
-import "github.com/tidewater-ledger/tidewater/proof"
-
 const (
 	// arrearsBytes bounds the news that is kept while the feed waits for validators. Later news is read again.
 	arrearsBytes = 32 << 20
@@ -15,7 +13,7 @@ const (
 type stretch struct {
 	news    []News // nil if it must be read again
 	after   uint64 // the height before it
-	through proof.Mark
+	through Cursor
 	start   *Cursor // of its first News
 	bytes   int
 }
@@ -28,7 +26,7 @@ type arrears struct {
 
 // add keeps news if it fits. Once some has not, none does until the feed has come to that, so that it is read again in long stretches.
 func (a *arrears) add(n News) {
-	s := stretch{after: n.Cursor.Height - 1, through: n.Cursor.Mark(), start: n.Start, bytes: newsBytes + n.Update.Size()}
+	s := stretch{after: n.Cursor.Height - 1, through: n.Cursor, start: n.Start, bytes: newsBytes + n.Update.Size()}
 	var last *stretch
 	if len(a.stretches) > 0 {
 		last = &a.stretches[len(a.stretches)-1]

@@ -62,6 +62,10 @@ type feeder struct {
 	// losing is by how much the feed has lately failed to go twice as fast as the log, whose time was fed at its last call.
 	losing time.Duration
 	fed    int64
+	// retention, unless it is zero, is the age at which blocks that every validator has pruned may be skipped.
+	retention time.Duration
+	skipped   *Cursor // the end of those, until the next news has said so
+	reread    func(stretch) ([]News, error)
 }
 
 // mostLosing is how far a feed may be losing before the loop goes on without it.
@@ -71,6 +75,13 @@ func newFeeder(c *Client, index Index) *feeder {
 	f := &feeder{Client: c, owed: arrears{room: cmp.Or(c.options.arrearsBytes, arrearsBytes)}, known: index.Cursor().Height}
 	if keeper, keeps := index.(writer.SealKeeper); keeps && keeper.LastSeal() != nil {
 		f.known = max(f.known, keeper.LastSeal().Header.Height)
+	}
+	if keeper, says := index.(interface{ KeepsUndated() bool }); c.options.FeedMaySkip && (!says || !keeper.KeepsUndated()) {
+		f.retention = writer.Retention(c.options.Horizon)
+	}
+	f.reread = func(s stretch) ([]News, error) {
+		reply, err := f.read(f.running, func(w *writer.Writer, request uint64) { w.Reread(request, s.after, s.through.Mark()) })
+		return reply.News, err
 	}
 	return f
 }
@@ -125,14 +136,20 @@ func (f *feeder) persist(ask func() error) bool {
 }
 
 func (f *feeder) deliver(s stretch) {
-	if s.news == nil && !f.persist(func() error {
-		reply, err := f.read(f.running, func(w *writer.Writer, request uint64) { w.Reread(request, s.after, s.through) })
-		s.news = reply.News
+	if s.news == nil && !f.persist(func() (err error) {
+		if s.news, err = f.reread(s); errors.Is(err, ErrGone) && f.retention > 0 && s.through.Time <= f.Progress().Time-int64(f.retention) {
+			f.options.Logger.Warn("the feed skips blocks that are pruned, and older than its horizon", "processor", f.options.Processor, "through", s.through.Height)
+			s.news, err = nil, nil
+		}
 		return err
 	}) {
 		return
 	}
-	s.news[0].Start = s.start
+	if s.news == nil {
+		f.skipped = &s.through
+		return
+	}
+	s.news[0].Start, f.skipped = cmp.Or(s.start, f.skipped), nil
 	for _, news := range s.news {
 		if f.running.Err() != nil || !f.options.RawFeed && !f.judge(&news) || !f.call(&news) {
 			return

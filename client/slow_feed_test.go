@@ -1,6 +1,7 @@
 package client
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
@@ -75,6 +77,55 @@ func TestTheLoopWaitsOnlyForAFeedThatGainsOnTheLog(t *testing.T) {
 			time.Sleep(blocks * takes)
 			if synctest.Wait(); fed.Load() != blocks {
 				t.Errorf("seed %d: the feed has had only %d blocks", seed, fed.Load())
+			}
+		})
+	}
+}
+
+// A feed is so slow that validators prune some of the blocks that it must read again.
+func TestASlowFeedSkipsOnlyPrunedBlocksBeyondItsHorizon(t *testing.T) {
+	const blocks, horizon = 400, time.Minute
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random, c, fed := rand.New(rand.NewPCG(seed, 0)), idleClient(t), atomic.Uint64{}
+			every, pruned := writer.Retention(horizon)/100, uint64(150+random.IntN(blocks-200))
+			newsAt := func(height uint64) News {
+				news := News{Update: new(proof.Update)}
+				news.Cursor.Height, news.Cursor.Time = height, int64(height)*int64(every)
+				news.Cursor.Header[0], news.Update.Header.Previous[0] = byte(height), byte(height-1+min(height%10, 1)-1) // ten make a stretch
+				return news
+			}
+			c.options = Options{RawFeed: true, Horizon: horizon, FeedMaySkip: seed%4 > 0, arrearsBytes: 1, Logger: slog.New(slog.DiscardHandler)}
+			c.progress.Time = newsAt(blocks).Cursor.Time
+			c.options.Feed = func(n *News) error {
+				after := fed.Swap(n.Cursor.Height)
+				if n.Start != nil {
+					after = n.Start.Height
+				}
+				if n.Cursor.Height != after+1 || n.Start != nil && (after >= pruned+10 || after > blocks-100) {
+					t.Errorf("seed %d: it gets block %d after %d", seed, n.Cursor.Height, after)
+				}
+				return nil
+			}
+			f := newFeeder(c, newMemoryIndex())
+			f.reread = func(s stretch) (all []News, _ error) {
+				if s.after < pruned {
+					return nil, ErrGone
+				}
+				for height := s.after + 1; height <= s.through.Height; height++ {
+					all = append(all, newsAt(height))
+				}
+				return all, nil
+			}
+			for height := range uint64(blocks) {
+				f.owe(delivery{news: newsAt(height + 1)})
+			}
+			var feeding sync.WaitGroup
+			feeding.Go(f.run)
+			t.Cleanup(feeding.Wait)
+			time.Sleep(time.Minute + time.Millisecond)
+			if goesOn := c.options.FeedMaySkip && pruned < blocks-100; goesOn != (fed.Load() == blocks) {
+				t.Errorf("seed %d: with %d blocks pruned, it has come to %d", seed, pruned, fed.Load())
 			}
 		})
 	}
