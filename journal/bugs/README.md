@@ -518,3 +518,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1260: a header that named three views made a member panic](bug-1260-a-header-of-three-views.md)
 - [1261: slow leaders of committees kept a slow leader of the seal in office](bug-1261-slow-committees-kept-a-slow-leader.md)
 - [1262: voters refused an honest leader's longer flight](bug-1262-an-honest-flight-was-refused.md)
+- [1280: a directory of unknown origin passed for one that was renamed into place](bug-1280-a-file-of-unknown-origin-passed-for-renamed.md)
+- [1281: a payment with only a forgotten TxId got the rejection of a later one](bug-1281-a-forgotten-txid-got-a-later-rejection.md)
+- [1282: a slow feed with a horizon waited for ever for pruned blocks](bug-1282-a-slow-feed-waited-for-pruned-blocks.md)
+- [1283: a release that came in the middle of a search passed for no deposit](bug-1283-a-release-passed-for-no-deposit.md)

@@ -61,9 +61,17 @@ func (s *Service) recoverFrom(ctx context.Context, authority keys.MemoPublic, lo
 		if known[signs[i]].Position == 0 {
 			continue
 		}
-		if found, err := s.open(ctx, public, wrappers); err != nil {
+		found, err := s.open(ctx, public, wrappers)
+		if err == nil && !found && !all {
+			if found = !s.standsForNothing(ctx, known[signs[i]]); !found { // that may rest on a release that has come only just now
+				if wrappers, all, err = s.wrappersWith(ctx, authority); err == nil {
+					found, err = s.open(ctx, public, wrappers)
+				}
+			}
+		}
+		if err != nil {
 			return nil, err
-		} else if found || !all && !s.standsForNothing(ctx, known[signs[i]]) {
+		} else if found {
 			deposited = append(deposited, public)
 		}
 	}
