@@ -34,13 +34,47 @@ func TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot(t *testing.T) {
 			for range offered {
 				s := &submission{count: each, at: now, of: &l.inbox.shared, answer: func(int, Result) {}}
 				late := l.inbox.pending >= l.inbox.most/8 && now.Sub(l.open[answered+1].at) > max(2*time.Second, 2*transit)
-				if err := l.inbox.accept(s); err == nil && late || err != nil && offered == 1 {
+				clears := l.inbox.pending < each*int(2*transit/step) // so it will not be late itself
+				if err := l.inbox.accept(s); err == nil && late && !clears || err != nil && offered == 1 {
 					t.Fatalf("seed %d: with a transit of %v and %d pending: %v", seed, transit, l.inbox.pending, err)
 				} else if err == nil {
 					l.submitted++
 					l.open[l.submitted] = s
 				}
 			}
+		}
+	}
+}
+
+// The log keeps up, but now and then a bundle misses its slot twice, and so takes three transits.
+func TestStragglersDoNotLetASlowLogRunDry(t *testing.T) {
+	const step, steps = 100 * time.Millisecond, 900
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		transit, each := 20+random.IntN(30), 7000+random.IntN(3000) // in steps
+		l := &loop{Client: new(Client), open: map[uint64]*submission{}}
+		l.inbox.most = 1 << 20
+		l.inbox.follow(room{transit: step * time.Duration(transit)})
+		now, due := time.Unix(1000, 0), map[int][]uint64{}
+		for i := range steps {
+			now = now.Add(step)
+			for _, request := range due[i] {
+				l.answer(slices.Repeat([]writer.Answer{{Request: request}}, each))
+			}
+			l.answer(nil)
+			s := &submission{count: each, at: now, of: &l.inbox.shared, answer: func(int, Result) {}}
+			if l.inbox.accept(s) != nil {
+				continue
+			}
+			takes := transit
+			if random.IntN(20) == 0 {
+				takes *= 3
+			}
+			l.submitted++
+			l.open[l.submitted], due[i+takes] = s, append(due[i+takes], l.submitted)
+		}
+		if share := 100 * l.submitted / steps; share < 95 {
+			t.Errorf("seed %d: with a transit of %d steps, it accepts %d%% of the load", seed, transit, share)
 		}
 	}
 }
