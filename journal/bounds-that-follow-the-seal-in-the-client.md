@@ -50,6 +50,12 @@ Each row has its own load, which the other changes hardly touch. All ran on five
 - **Sixty processors at the full load were not run,** since that needs ten cores. At 18,000 and 26,000 a second, five cores had none to spare. The p99 beyond the payees' time was 1.3, 1.5 and 15.9 s before, and 5.8 and 9.4 s after. Four variants with one change undone or altered had 4 to 13 s. So no gain is shown, and a loss is not ruled out.
 - **A gateway that has once been late recovers badly while seals are slow.** Of 100,000 a second it carried 79, 99 and 45% in three runs of three builds, with cores idle, and the row above has half.
   We think, but have not shown, that its callers wait out `Retry-After` while the log runs dry, and then come back with a backlog that is late again. Counting only unsent entries against the room while late may mend it.
+  With the validators' half in place, and all on four cores, it carried 89, 82, 86 and 96%, against a target of 95%. Heights took 1.2 to 1.5 s, and a core was idle. Its metrics showed two bounds:
+  - Most of the time `--max-pending` was full. Even an idle processor waited 3.5 to 5.7 s, and 524,288 entries carry 100,000 a second only up to 5.2 s. The gateway then took 600 to 670 MiB, so the default stays.
+  - A few entries waited over 10 s, and what was pending then fell to 137,000. `TestStragglersDoNotLetASlowLogRunDry` shows that, and is expected to fail.
+
+  [A patch](room-while-late-follows-the-pace.patch) lets the room while late be what the log has answered in two transits. It passes that test, but on real processes carried 86, 87 and 75%, and 98 and 108% in two shorter runs, with up to 690 MiB.
+  That shows no gain, so it was taken out again. Runs beside a compiler carried 49% without it, and 87 and 45% with it.
 - **Memory.** A gateway took 540 MiB when it fell behind those 84,000, and 576 MiB with 100,000 a second under slow seals, where `--max-pending` is nearly full. [400 MB are promised](bugs/bug-297-gateway-memory.md).
 - **Encrypted memos under slow seals** still wait up to two heights more than other entries. The 2.4 s are what a rotation waits for, so no client can widen them alone.
 - A forwarder's window still opens by doubling with each trip, which takes longer when trips are slow.
