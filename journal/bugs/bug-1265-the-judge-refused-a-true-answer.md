@@ -1,0 +1,13 @@
+# 1265: the independent check refused a true answer after a key was replaced
+
+Date: 2027-01-10. Commit: f5e8dba1. Status: current.
+
+**Found by** CI, with seed 291268952227 of `test/check`.
+
+**How it showed.** A gateway whose key had been replaced was asked again about an earlier payment. It said that the payee had refused it, and that it could not read the reasons. The rule `instant` failed.
+
+**Cause.** The judge knew only the words for a payment's own memo that cannot be read, and not those for its answer's.
+
+**Fix.** It takes those words too, only if the log shows that refusal, and a hold from before the key was replaced.
+
+**Test.** The record of that run now passes the judge.
