@@ -16,7 +16,7 @@ Each was switched off by itself, in a test that injects only the trouble that it
 
 | The change | Without it | With it |
 |---|---|---|
-| The flight covers two heights unless the leader sees a queue, the budget follows the quickest commit phase, and writers book as many rounds as a header closes. These were not told apart on real processes | 50 to 73% of the load is carried | All of it, with heights of 1.14 to 1.24 s. A gateway carries 45 to 99% |
+| The flight covers two heights unless the leader sees a queue, the budget follows the quickest commit phase, and writers book as many rounds as a header closes. These were not told apart on real processes | 50 to 73% of the load is carried | All of it, with heights of 1.14 to 1.24 s. A gateway carries 82 to 96% |
 | Only votes that a header needs put off its second try | It comes after 800 ms | 300 ms |
 | A member saves a view's certificates as it leaves, and may commit them later | 16 changes of view cost 12 to 15 second tries, if complaints are not held back either | At most two |
 | The leader sets aside a committee that has held up its headers | A round waits 1.0 to 1.8 s | Under 0.4 s |
@@ -57,7 +57,14 @@ A validator's processor time was the same in both. In the third new run, one pro
 and with 21 running, two that leave before one comes spoil the header. Five of eight onsets had a second try about 0.9 s after the takeover, against one of nine with 5151f1b8.
 The model had shown a gain from the earlier change of view, when all leaders of committees froze: 2.4 to 3.2 s against 2.7 to 3.8. Members now hold a complaint back again until the slots under way are sealed.
 
-FREEZES
+We then froze nine of thirty four times in a row, with rests of only 14 s, in which not all caught up. So there was often no vote to spare in the whole fleet. Each is one run, and was not audited.
+
+| | First | Second | Third | Fourth | Time that hosts took |
+|---|---|---|---|---|---|
+| 6bf48817, with a trace | 1.84 | 4.26 | 9.96 | 8.39 | 4%; 23% |
+| 5151f1b8 | 1.87 | 25.4 | 14.0 | 7.14 | 6%; 16% |
+
+The first freeze no longer had a second try. The first run's validators were stopped a second too soon, which left its last 2,984 transfers unanswered. A third run, with the bounds of 5151f1b8, lost a load machine and shows nothing.
 
 ## What failed, and wrong guesses
 
