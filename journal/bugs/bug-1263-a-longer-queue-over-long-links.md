@@ -1,6 +1,6 @@
 # 1263: in an overload over long links, a quiet processor waits longer
 
-Date: 2027-01-10. Commit: f5e8dba1. Status: open.
+Date: 2027-01-10. Commit: f5e8dba1. Status: current.
 
 **Found by** a model that tested the changes to the seal. No release had it.
 

@@ -8,6 +8,6 @@ Date: 2027-01-10. Commit: f5e8dba1. Status: current.
 
 **Cause.** The judge knew only the words for a payment's own memo that cannot be read, and not those for its answer's.
 
-**Fix.** It takes those words too, only if the log shows that refusal, and a hold from before the key was replaced.
+**Fix.** It takes those words too, only if the log shows that refusal, and the payee began to give its reasons before the key was replaced. A model that checked the change asked for the second condition.
 
-**Test.** The record of that run now passes the judge.
+**Test.** `TestOnlyReasonsToAFormerKeyMayBeUnread`. The record of that run now passes the judge.

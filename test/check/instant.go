@@ -192,9 +192,18 @@ func (j *judge) judgeMessage(o *op) {
 		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
 		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) && // so it cannot be sure of the reason, and says so
 			(strings.Contains(got.Text, fmt.Sprintf("logged at position %d, with a memo that this gateway", hold.Position)) ||
-				end.Kind == "refuse" && strings.HasPrefix(got.Text, "the payee has refused it, and its reasons are in a memo"))
+				end.Kind == "refuse" && strings.HasPrefix(got.Text, "the payee has refused it, and its reasons are in a memo") && j.refusedToFormerKey(o))
 		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held" || unread, "the reason came as %q", got.Text)
 	}
+}
+
+// refusedToFormerKey reports whether the payee began to give its reasons before the payer's key was last replaced.
+func (j *judge) refusedToFormerKey(o *op) bool {
+	position := j.keyReplacedAt(o)
+	at := slices.IndexFunc(j.ops, func(a *op) bool { return a.Kind == opAmend && a.Position == position })
+	return at >= 0 && slices.ContainsFunc(j.ops, func(a *op) bool {
+		return a.Kind == opMessage && a.Message.UETR == o.Message.UETR && a.Message.Says == "RJCT" && a.Start < j.ops[at].End
+	})
 }
 
 // keyReplacedAt gives the position at which the op's processor had last been given a new key, or 0. It cannot read what was

@@ -70,6 +70,29 @@ func TestAUsedTxIdGetsOneCodeWhichIsLogged(t *testing.T) {
 	}
 }
 
+func TestOnlyReasonsToAFormerKeyMayBeUnread(t *testing.T) {
+	for title, c := range map[string]struct {
+		answer     op
+		violations int
+	}{
+		"given before it was replaced": {op{Kind: opMessage, Start: 1, Message: &message{UETR: "20", Says: "RJCT"}}, 0},
+		"given afterwards":             {op{Kind: opMessage, Start: 3, Message: &message{UETR: "20", Says: "RJCT"}}, 1},
+		"never given":                  {op{Kind: opMessage, Start: 1, Message: &message{UETR: "21", Says: "RJCT"}}, 1},
+	} {
+		j := &judge{checks: map[string]int{}, violations: map[string][]string{}}
+		j.ops = []*op{&c.answer, {Kind: opAmend, Position: 9, End: 2}, {Kind: opShutOut, After: 9}}
+		j.log = &replay{
+			byName: map[name]entry{{0, "20"}: {Position: 8, Outcome: "held"}},
+			endOf:  map[uint64]entry{8: {transfer: transfer{terms: terms{Kind: "refuse"}}, Position: 10}},
+		}
+		got := reply{Status: "RJCT", Reason: "NARR", Text: "the payee has refused it, and its reasons are in a memo"}
+		j.judgeMessage(&op{line: 3, Position: 8, Message: &message{Family: "pacs.008", UETR: "20", From: "0:0", To: "1:0", Got: got}})
+		if found := j.violations[ruleInstant]; len(found) != c.violations {
+			t.Errorf("%s: the violations are %v", title, found)
+		}
+	}
+}
+
 func TestOnlyARivalThatWasTakenExcusesItsRejection(t *testing.T) {
 	j := new(judge)
 	for uetr, status := range map[string]int{"taken": 200, "unanswered": 0, "refused": 429, "unavailable": 503} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -120,6 +121,22 @@ func TestTwoSlowLeadersOfCommitteesKeepNoSlowLeaderOfTheSeal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowLeadersOfAllCommitteesKeepNoSlowLeaderOfTheSeal(t *testing.T) {
+	t.Parallel()
+	kept := false
+	playTimed(t, 1, Shape{Committees: 4, Size: 7}, func(h *timed) {
+		h.changeLeader()
+		at, leader := h.referee.head().Epoch, h.byID[h.referee.leader()]
+		for c := range 4 {
+			h.hearLate(h.byID[at.Leader(at.Plan, c)], 120*ms, false)
+		}
+		h.hearLate(leader, 300*ms, true)
+		h.paySteadily(6 * time.Second)
+		kept = h.referee.leader() == leader.id
+	})
+	expected.Require(t, !kept, "it still leads")
 }
 
 func TestALeaderThatAloneIsSlowIsReplaced(t *testing.T) {
