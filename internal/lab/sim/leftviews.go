@@ -24,16 +24,22 @@ func leftViews(w *world) {
 	})
 }
 
-// desert has a committee's members lose their connections to its leader for a moment, which makes them complain.
+// desert has a committee's members take its leader for unreachable, although they still hear it. So they complain while it proposes.
 func (w *world) desert(committee int) {
 	at := w.referee.head().Epoch
 	leader := at.Leader(at.Plan, committee)
 	for _, id := range at.Plan.Committees[committee].Members {
 		if m := w.byID[id]; m.up() && !m.process.paused && id != leader {
+			hear, deserted := m.hear, true
+			m.hear = func(from wire.Peer, message wire.Message) {
+				if hear(from, message); deserted && m.up() {
+					m.link(leader, false)
+				}
+			}
 			m.link(leader, false)
 			m.process.stir()
-			w.after(20*ms, func() {
-				if m.up() {
+			w.after(2*beat, func() {
+				if deserted = false; m.up() {
 					m.link(leader, true)
 				}
 			})
