@@ -18,12 +18,12 @@ Each was switched off by itself, in a test that injects only the trouble that it
 |---|---|---|
 | The flight covers two heights unless the leader sees a queue, the budget follows the quickest commit phase, and writers book as many rounds as a header closes. These were not told apart on real processes | 50 to 73% of the load is carried | All of it, with heights of 1.14 to 1.24 s. A gateway carries 82 to 96% |
 | Only votes that a header needs put off its second try | It comes after 800 ms | 300 ms |
-| A member saves a view's certificates as it leaves, and may commit them later | 16 changes of view cost 12 to 15 second tries, if complaints are not held back either | At most two |
+| A member saves a view's certificates as it leaves, and may commit them later | 16 changes of view cost 8 to 14 second tries | At most one |
 | The leader sets aside a committee that has held up its headers | A round waits 1.0 to 1.8 s | Under 0.4 s |
 | A height may take four of the voter's own committee's votes | A sound leader is replaced when every vote becomes slow | It stays |
 | A row that a question needs has a deputy aggregator | 40 to 46 of about 60 heights wait for a hedge | Under a quarter |
 | A slot that later ones have overtaken is fenced by their pace, and not by the seal's | It is waited for 530 ms | Under 500 ms |
-| A dead committee leader does not narrow its successor's room at a writer | The lane's backlog waits 650 to 960 ms | 470 to 530 ms |
+| A dead committee leader does not narrow its successor's room at a writer | The lane's backlog waits 680 to 830 ms | 490 to 800 ms |
 
 The tests are in `internal/lab/sim/holdups_test.go`. Committing late changes a rule of agreement, so `spec/committee.m` models it, the scenario `left-views` aims liars at it, and a planted bug omits the save.
 From protocol 7 on, two committees without a quorum cut an epoch short, where protocol 6 asks for three. That was not timed alone.

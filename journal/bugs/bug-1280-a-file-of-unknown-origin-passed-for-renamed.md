@@ -21,3 +21,5 @@ The gateway logs that, and a rename or a restart ends it. Adding or moving a ban
 **What is left.** A start takes the file as it finds it, as 1081 says. A file that is renamed or linked while it is still being written is taken at the operator's word.
 
 **Tests.** `TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole` draws sequences of fifteen ways to replace a file, with readings between any two steps. `TestARenameProvesNothingOnceEventsAreLost` fills the kernel's queue.
+
+CI then found that a file which was made anew within the same tick as Kubernetes' link passed for whole. A file that was seen to be touched now gets no such benefit.

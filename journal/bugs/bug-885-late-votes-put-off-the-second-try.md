@@ -10,4 +10,4 @@ The second try came after 1.9 s. The header was then too old, and voters replace
 **Fix.** Beyond a quorum of the fleet, only votes of the lacking committees begin the wait again. It costs nothing that we know of.
 That header had failed because its committee changed view 30 ms after the draft. Members now [commit what they held when they left](../a-slow-seal-slows-no-other.md), so that seldom needs a second try.
 
-**Tests.** In `TestVotesThatAHeaderDoesNotNeedPutOffNoSecondTry`, the second try came after 800 ms, and now after 300. In `TestAChangeOfViewSeldomSpoilsAHeader`, 16 changes of view cost 12 to 15 second tries when members neither committed late nor held complaints back, and may cost two.
+**Tests.** In `TestVotesThatAHeaderDoesNotNeedPutOffNoSecondTry`, the second try came after 800 ms, and now after 300. In `TestAChangeOfViewSeldomSpoilsAHeader`, 16 changes of view cost 8 to 14 second tries without the second rule, and may cost two.

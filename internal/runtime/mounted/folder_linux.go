@@ -97,14 +97,15 @@ func mayBeWrittenElsewhere(file fs.FileInfo) bool {
 }
 
 // wasLinkedAfterwards reports whether one of the links to a file was made after its last change, by the clock of one file system.
-// Within one tick of that the order is unknown, except that Kubernetes makes its link only to files that it has finished.
-func wasLinkedAfterwards(links []string, file fs.FileInfo) bool {
+// Within one tick of that the order is unknown, except that Kubernetes makes its link only to files that it has finished, in a folder
+// that is new. So a file that was seen to be touched is not one of those.
+func wasLinkedAfterwards(links []string, file fs.FileInfo, touched bool) bool {
 	return slices.ContainsFunc(links, func(path string) bool {
 		link, err := os.Lstat(path)
 		if err != nil || link.Sys().(*syscall.Stat_t).Dev != file.Sys().(*syscall.Stat_t).Dev {
 			return false
 		}
 		return link.ModTime().After(changed(file)) && changed(link).After(changed(file)) ||
-			link.Name() == "..data" && !file.ModTime().After(link.ModTime())
+			link.Name() == "..data" && !touched && !file.ModTime().After(link.ModTime())
 	})
 }

@@ -15,4 +15,4 @@ func (*folderWatch) close() {}
 
 func mayBeWrittenElsewhere(fs.FileInfo) bool { return true }
 
-func wasLinkedAfterwards([]string, fs.FileInfo) bool { return false }
+func wasLinkedAfterwards([]string, fs.FileInfo, bool) bool { return false }

@@ -37,7 +37,7 @@ func (w *Watched) Read() (text string, whole bool, _ error) {
 	case os.SameFile(now, before):
 		w.whole = w.whole && !touched && text == w.text
 	default:
-		w.whole = wasLinkedAfterwards(links, now)
+		w.whole = wasLinkedAfterwards(links, now, touched)
 	}
 	_ = w.last.Close()
 	w.last, w.text = file, text
