@@ -112,11 +112,43 @@ Its audits gave up on coded blocks, and we had too little time left to finish an
 
 One mistake was ours: we cut a region off 35 s after a restart, when 162 validators did not vote yet. That was beyond any promise, and we ran the row again by itself.
 
+## The table under protocol 7
+
+This is the second run of ee19c93a in [the results](../results/fleet/README.md#faults), which has [the rules for slow seals](a-slow-seal-slows-no-other.md). It had no trace, and agreed with an audit.
+Hosts took 4% of the median machine and 16% of the ninth decile, and about 22 validators did not vote while nothing was wrong. The limits are counted as above.
+
+| | Healthy, for 37 s | 288 frozen, for 20 s | 288 dead, for 20 s |
+|---|---|---|---|
+| **A transfer's wait, ms: typical; p99 of the worst 10 s** | **434; 745** | 1,442; 5,374 | 1,409; 4,784 |
+| **The limit** | **160; 260** | 180; 620 | 180; 620 |
+| *Milliseconds from a block's first round until half of the voters / 90% / the last have...* | | | |
+| its batches, in the typical block | 47 / 83 / 276 | 65 / 116 / 558 | 48 / 83 / 354 |
+| its draft | 245 / 270 / 376 | 668 / 693 / 897 | 775 / 802 / 1,008 |
+| executed it | 246 / 271 / 390 | 668 / 693 / 981 | 775 / 802 / 1,120 |
+| its endorsement | 327 / 352 / 437 | 1,113 / 1,121 / 1,251 | 1,172 / 1,198 / 1,368 |
+| its seal | 398 / 424 / 570 | 1,218 / 1,229 / 1,558 | 1,315 / 1,342 / 1,567 |
+| its seal, in the slowest 1% of blocks | 612 / 639 / 1,137 | 2,458 / 2,483 / 3,234 | 2,496 / 2,524 / 2,733 |
+| *The cores of the median machine; of the ninth decile* | | | |
+| Validators compute | 39%; 46% | 27%; 40% | 27%; 38% |
+| They send and write, in the kernel | 7%; 10% | 5%; 8% | 5%; 9% |
+| The network's tunnels, and all else | 11%; 15% | 13%; 16% | 13%; 17% |
+| The host takes them | 3%; 20% | 3%; 19% | 3%; 22% |
+| Idle, for the disk | 1%; 1% | 1%; 1% | 1%; 1% |
+| Idle, for messages | 37%; 50% | 49%; 69% | 50%; 69% |
+| *Why the last 1% of the voters were last to execute* | | | |
+| The draft reached their loop late | 76% | 36% | 48% |
+| They executed slowly, or waited for a core or a batch | 19% | 53% | 45% |
+| Their host stood still | 5% | 11% | 6% |
+| The share of those places that a tenth of the machines had | 77% | 93% | 74% |
+
+**With nine of thirty down, machines still mostly wait.** The endorsement takes 400 to 450 ms in place of 80, and the next draft waits for it. Only about 660 voted, of whom a seal needs 640.
+So even the fleet's quorum waits for nearly the slowest machine, and setting a committee aside cannot help with that. A leader may also set aside only two of the 32.
+
 ## What stands in the way
 
 | Gap | The measurement | What would close it |
 |---|---|---|
 | Healthy, 0.6 to 0.7 s on quiet hosts against 0.55 | 155 ms from a block's batches to its draft | Heights that overlap. An unsafe emulation gained 66 to 107 ms. It changes the seal's locks, and receipts |
 | Deaths and lies, 1.4 to 2.6 s against 1 and 1.2 | The leader is replaced after 510 ms. Its successor's first two heights take 400 to 700 ms each, since routes are mended only then and nothing was executed ahead | A second route that is kept ready, at the cost of connections |
-| The same | One slow member of a committee of exactly twenty held a header for 962 ms. Voters then replaced a sound leader for being slower than those before it, which cost a second more | [A committee's own commit](nine-down-on-slow-hosts.md#a-committees-own-commit-was-not-built). Excusing the leader would excuse a liar too, whose friends need only stay away |
+| Nine of thirty down on slow hosts, 3.4 to 12 s against 1 | An endorsement takes 400 to 1,200 ms with half of the cores idle. Second tries then count as strikes, and sound leaders are still replaced | [A committee's own commit](nine-down-on-slow-hosts.md#a-committees-own-commit-was-not-built), so that no header waits for a committee. Heights that overlap, so that the next draft does not wait for a slow one. Neither was built |
 | The rate, 446,000 against 600,000 | 7% of the cores are idle | A cheaper transfer, which needs a format that hashes each entry once |
