@@ -41,3 +41,16 @@ four networks kept about three cores busy. No limit, workload or seed has change
 A change of behaviour plays other runs, so at those rates about one such change in thirty would miss one. They need scenarios that aim at them. *They [have them now](tests-of-the-latest-protocol.md#planted-bugs).*
 
 **Cost.** Stages no longer contend for cores, and contention has found real bugs. `CONTEND=1 .ci/run` brings it back. They still share the disk.
+
+## The order at 20c686d4
+
+A whole run took 1,704 s. Its last 270 s had only `spec`, on 8 of 32 cores.
+
+| What grew | From | To | Why |
+|---|---|---|---|
+| `spec` | 90 s | 445 s | The model of a committee gained commits in views that were left. Its flaw `CommitAnyView` is searched by one thread, now through 5.5 million states. At 127d855b that was 1.5 million, in 59 s |
+| `sim_table` | 460 s | 903 s | Not since 127d855b: its healthy row took 138 CPU-seconds there and 145 now, on one machine. Two fifths of that is executing transfers, and the profile shows no waste. The other rows were not compared |
+| `race_rest` | 120 s | 495 s | `proof` and `ledger` take 275 and 214 s on one core each, and began last. So the stage kept half of its cores busy |
+
+`spec` now has four cores, and begins in the first third. `proof` and `ledger` have a stage of two. The order was searched again, with times that vary from 0.88 to 1.2 of the measured ones, and with guesses for the three stages that changed.
+That gives 1,475 s with the first build, by calculation. No order can give less than 1,435 s, since that is what the stages hold of 32 cores. They use two thirds of it, and the rest is room for tests with real clocks.
