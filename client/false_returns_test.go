@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -124,16 +123,24 @@ func (h twoCores) Event(position uint64) (ledger.Logged, bool, error) {
 
 // A stream has one order, so it falls ever further behind if a sender's entries take longer to screen than to send.
 func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
-	const perSecond, lasting = 150_000, 100 * time.Millisecond // under a third of the usual quota
+	const perSecond, lasting = 150_000, 100 * time.Millisecond // under a third of the usual quota of protocol 6
 	if took := timeToScreen(t, perSecond, lasting, func() History { return wholeHistory{} }); took > lasting {
 		t.Errorf("the false returns of %v took %v of simulated time", lasting, took)
 	}
 }
 
 func TestTwoCoresScreenAWholeQuotaOfFalseReturns(t *testing.T) {
-	const perSecond, lasting = 450_000, 20 * time.Millisecond
-	took := timeToScreen(t, perSecond, lasting, func() History { return twoCores{busy: make(chan struct{}, 2)} })
-	expected.Require(t, took <= lasting, "the false returns of %v took %v of simulated time", lasting, took)
+	const lasting = 20 * time.Millisecond
+	params, entry := ledger.DefaultParams(32, 30, ledger.DefaultRound, time.Minute), testnet.Transfer(1, "0:1", "1:1", 1)
+	entry.Returns = 1
+	w, work := testnet.New(testnet.Shape{}).Writer(0, 1), int(ledger.DefaultQuota(params).BatchWork)*int(params.Wave)*int(time.Second/params.Round)
+	most := 0
+	for count := 1; count <= ledger.MaxEntries; count *= 2 {
+		most = max(most, count*work/w.Bundle(slices.Repeat([]ledger.Entry{entry}, count)...).WorkUnder(ledger.LatestProtocol))
+	}
+	if took := timeToScreen(t, time.Duration(most), lasting, func() History { return twoCores{busy: make(chan struct{}, 2)} }); took > lasting {
+		t.Errorf("the false returns of %v, at %d a second, took %v of simulated time", lasting, most, took)
+	}
 }
 
 func timeToScreen(t *testing.T, perSecond, lasting time.Duration, history func() History) (took time.Duration) {

@@ -322,3 +322,37 @@ func TestTheDefaultsAdmitTheTargetRatesInABurst(t *testing.T) {
 		}
 	}
 }
+
+// returnsAdmitted is the most returns that the usual quota may admit in a second.
+const returnsAdmitted = 26_000
+
+func TestAQuotaCountsReturnsHoweverTheyAreBundled(t *testing.T) {
+	n, random := testnet.New(testnet.Shape{}), rand.New(rand.NewPCG(883, 0))
+	w, all := n.Writer(0, 1), floods(n)
+	params := ledger.DefaultParams(32, 30, ledger.DefaultRound, time.Minute)
+	perSecond := int(ledger.DefaultQuota(params).BatchWork) * int(params.Wave) * int(time.Second/params.Round)
+	for range 300 {
+		other, returns := all[random.IntN(len(all))], random.IntN(1<<random.IntN(11))
+		mixed := flood{length: 1 + returns + random.IntN(other.length/2+1), entry: func(i int) ledger.Entry {
+			if i >= returns {
+				return other.entry(i)
+			}
+			return ledger.Entry{To: ledger.Account{Processor: 1}, Amount: 1, Returns: 1 + random.Uint64N(1<<40), Linked: random.IntN(2) == 0}
+		}}
+		signed, b := mixed.bundle(w, 0), new(ledger.Bundle)
+		if err := canon.Decode(canon.Encode(signed), b); err != nil {
+			t.Fatal(err)
+		}
+		work := b.WorkUnder(ledger.Protocol7)
+		switch {
+		case b.WorkUnder(ledger.Protocol6) != b.Work():
+			t.Errorf("%d returns among %s have changed their meaning under protocol 6", returns, other.name)
+		case returns <= ledger.MaxChain && work > ledger.MaxBundleWork:
+			t.Errorf("%d returns among %s do not fit in every quota", returns, other.name)
+		case returns*perSecond/work > returnsAdmitted || work < b.Work() || work != signed.WorkUnder(ledger.Protocol7):
+			t.Errorf("%d returns among %s are work of only %d", returns, other.name, work)
+		case returns*32 <= int(b.Count) && work != b.Work():
+			t.Errorf("%d returns among %d entries are charged for", returns, b.Count)
+		}
+	}
+}

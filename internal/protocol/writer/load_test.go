@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -97,5 +98,39 @@ func TestALaneThatStandsStillLosesNothing(t *testing.T) {
 	w.await(results...)
 	if logged := w.logged(); len(logged) != len(results) {
 		t.Errorf("%d entries were logged for %d", len(logged), len(results))
+	}
+}
+
+// A writer cuts alike under every protocol, so that a switch leaves it no bundle that fits in no batch.
+func TestReturnsAreBundledWithinTheQuotaAndFillMostOfIt(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 883))
+		w, u := busy(t, 1, 1000)
+		entries, oneIn := payments(0, 30_000), 1+random.IntN(4)
+		for i, chain := 0, 0; i < len(entries)-1; i++ {
+			if chain == 0 && random.IntN(500) == 0 {
+				chain = random.IntN(ledger.MaxChain + 1)
+			}
+			if chain = max(chain-1, 0); random.IntN(oneIn) == 0 {
+				entries[i].Returns = 1
+			}
+			entries[i].Linked = chain > 0
+		}
+		took := w.await(u.submit(entries...))
+		quota, inAll := int(w.State.Books().Quota(0).BatchWork), 0
+		for _, b := range w.Blocks {
+			for s := range b.Slots {
+				work := 0
+				for _, bundle := range b.Slots[s].Bundles() {
+					work += bundle.WorkUnder(ledger.Protocol7)
+				}
+				if inAll += work; work > quota {
+					t.Fatalf("seed %d: a batch has %d of work, over %d", seed, work, quota)
+				}
+			}
+		}
+		if least := time.Duration(inAll/quota) * round; took > least*5/4+3*round {
+			t.Errorf("seed %d: it took %v, and the quota needs %v", seed, took, least)
+		}
 	}
 }

@@ -82,7 +82,8 @@ func (s *Set) Waiting(q *Entries) bool {
 			return true
 		}
 		if !entry.Linked {
-			*q, size, count = Entries{q.Payload[size:], q.Waiters[count:]}, 0, 0
+			q.drop(size, count)
+			size, count = 0, 0
 		}
 	}
 	return false

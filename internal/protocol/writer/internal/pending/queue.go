@@ -7,12 +7,16 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
+// usualReturns fill a bundle. A quota counts each as much work, and several such bundles fit in the smallest.
+const usualReturns = ledger.MaxChain / 4
+
 // Waiter is one submitted entry that has not been answered.
 type Waiter struct {
 	request  uint64
 	index    int32
 	contents env.Contents
 	chained  bool // its entry is part of a chain
+	returns  bool // its entry names a payment
 }
 
 func (w Waiter) answer(result env.Result) env.Answer {
@@ -23,32 +27,51 @@ func (w Waiter) answer(result env.Result) env.Answer {
 type Entries struct {
 	Payload []byte
 	Waiters []Waiter
+	returns int // of the waiters that were added, and not dropped
 }
 
 func (q *Entries) add(entry *ledger.Entry, w Waiter) {
 	const usualEntry = 128 // bytes at most
+	if w.returns = entry.Returns != 0; w.returns {
+		q.returns++
+	}
 	q.Payload, q.Waiters = entry.Append(env.RoomFor(q.Payload, usualEntry)), append(env.RoomFor(q.Waiters, 1), w)
 }
 
 // Extend appends a copy of more.
 func (q *Entries) Extend(more Entries) {
 	q.Payload, q.Waiters = append(q.Payload, more.Payload...), append(q.Waiters, more.Waiters...)
+	q.returns += returnsAmong(more.Waiters)
+}
+
+// drop removes the first entries.
+func (q *Entries) drop(size, count int) {
+	*q = Entries{q.Payload[size:], q.Waiters[count:], q.returns - returnsAmong(q.Waiters[:count])}
+}
+
+func returnsAmong(waiters []Waiter) (count int) {
+	for i := range waiters {
+		if waiters[i].returns {
+			count++
+		}
+	}
+	return count
 }
 
 // measure returns how much fits in a bundle of the given size. It never ends inside a chain, and one entry or one
 // chain always fits.
 func (q *Entries) measure(limit int) (size, count int) {
-	if len(q.Payload) <= limit && len(q.Waiters) <= ledger.MaxEntries {
+	if len(q.Payload) <= limit && len(q.Waiters) <= ledger.MaxEntries && q.returns <= usualReturns {
 		return len(q.Payload), len(q.Waiters)
 	}
 	var entry ledger.Entry
-	for end, read := 0, 1; read <= min(len(q.Waiters), ledger.MaxEntries); read++ {
+	for end, returns, read := 0, 0, 1; read <= min(len(q.Waiters), ledger.MaxEntries); read++ {
 		if q.Waiters[read-1].chained {
 			end += entry.Read(0, q.Payload[end:])
 		} else {
 			end += ledger.EntryLength(q.Payload[end:])
 		}
-		if count > 0 && end > limit {
+		if returns += returnsAmong(q.Waiters[read-1 : read]); count > 0 && (end > limit || returns > usualReturns) {
 			break
 		}
 		if !entry.Linked {
@@ -66,18 +89,18 @@ func (s *Set) Queued() int { return len(s.queue.Payload) }
 
 // Fills reports whether the queue would fill a bundle of the given size.
 func (s *Set) Fills(limit int) bool {
-	return len(s.queue.Waiters) >= ledger.MaxEntries || len(s.queue.Payload) >= limit
+	return len(s.queue.Waiters) >= ledger.MaxEntries || len(s.queue.Payload) >= limit || s.queue.returns >= usualReturns
 }
 
 // Take removes from the queue as much as fits in a bundle of the given size.
 func (s *Set) Take(limit int) (front Entries) {
 	q := &s.queue
 	size, count := q.measure(limit)
-	front.Extend(Entries{q.Payload[:size], q.Waiters[:count]})
+	front.Extend(Entries{Payload: q.Payload[:size], Waiters: q.Waiters[:count]})
 	if count == len(q.Waiters) {
-		*q = Entries{q.Payload[:0], q.Waiters[:0]}
+		*q = Entries{Payload: q.Payload[:0], Waiters: q.Waiters[:0]}
 	} else {
-		*q = Entries{q.Payload[size:], q.Waiters[count:]}
+		q.drop(size, count)
 	}
 	return front
 }

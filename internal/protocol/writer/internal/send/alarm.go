@@ -147,7 +147,7 @@ func (o *Outbox) gatherOverdue(oldest *parcel) (bundles []*ledger.Bundle, size i
 		if o.env.Params.LaneOf(f.bundle.ID, 0) != lane || f.slot.Round != 0 && !o.overdue(f) {
 			continue
 		}
-		if work -= f.bundle.Work(); f != oldest && (work < 0 || size+f.bundle.Size() > room || len(bundles) == wire.MaxSubmitted) {
+		if work -= o.work(f.bundle); f != oldest && (work < 0 || size+f.bundle.Size() > room || len(bundles) == wire.MaxSubmitted) {
 			break
 		}
 		f.alarmed, bundles, size = true, append(bundles, f.bundle), size+f.bundle.Size()
