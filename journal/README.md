@@ -43,6 +43,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Credit, and fences only where they help](pressure.md): a window of unlogged bytes for each writer, and what a trace of 960 validators showed of dead committees.
 - [Nine down on hosts that stand still](nine-down-on-slow-hosts.md): patience before a second try, a longer pipeline, a budget that follows the delay, and why a committee's own commit was not built.
 - [A slow seal does not slow the next](a-slow-seal-slows-no-other.md): bounds follow slow seals, and headers go round what would hold them up.
+- [The 40 GB case and a blackout, on a cluster](the-limits-on-a-cluster.md): where the seconds go in each.
 - [Where the time goes, on 960 validators](where-the-time-goes.md): each stage, the tail and the limit; replays stay on their machine, and deaths after a draw bring another.
 - [Nine faults in every committee, at the full rate](faults-at-peak.md): ask one; if it is late, ask more; keep whoever answers first. The seal's views outlast heights.
 - [What a failure costs](faults.md): short timeouts made single faults cheap and mass faults worse; what mended that, and what is still bad.

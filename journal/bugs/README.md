@@ -27,6 +27,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [122: at half of a leader's uplink, a backlog does not drain (open)](bug-122-half-of-an-uplink.md)
 - [123: a leader of the seal can leave out three committees (open)](bug-123-three-committees-left-out.md)
 - [121, 123 and 124: what liars can do to leaders (partly open)](bug-124-what-liars-do-to-leaders.md)
+- [124: another committee of the lane shielded a censor](bug-124-a-stand-in-shielded-a-censor.md)
 - [125: a committee that needs a thawed validator waits past the bound (open)](bug-125-a-thawed-validator-is-needed.md)
 - [126: a draw just after many deaths stalled a committee (partly open)](bug-126-a-draw-after-many-deaths.md)
 - [127: the cache of shards kept its memory](bug-127-the-cache-of-shards.md)
@@ -498,7 +499,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [886: where no vote is spare, one slow member holds up every header and costs a sound leader](bug-886-one-slow-member-costs-a-leader.md)
 - [887: an audit gave up if every validator needed over 4 s for a coded block](bug-887-an-audit-gives-up-on-slow-coded-blocks.md)
 - [888: 960 validators were slow to return from a blackout (open)](bug-888-a-slow-return-from-a-blackout.md)
-- [889: a true clock and an honest leader are warned of (open)](bug-889-a-true-clock-is-warned-of.md)
+- [889: a true clock and an honest leader are warned of](bug-889-a-true-clock-is-warned-of.md)
 - [1143: a main gateway had no say after its standby had paid](bug-1143-a-main-gateway-had-no-say.md)
 - [1141: an inquiry gave AM04 for a rejected UETR beside a paid TxId](bug-1141-an-inquiry-hid-a-paid-txid.md)
 - [1142: a directory behind a new link passed for one that was written in place](bug-1142-a-new-link-passed-for-a-copied-directory.md)

@@ -241,7 +241,6 @@ func withCensor(protocol ledger.Protocol, seed, from uint64, frugal bool) *load 
 // The lane's other committee orders some of the victim's bundles. The censor must go just as soon.
 func TestAStandInDoesNotShieldACensor(t *testing.T) { standInShieldsNoCensor(t, ledger.LatestProtocol) }
 
-// No miss is excused in these runs.
 func TestAStandInDoesNotShieldACensorUnderProtocol3(t *testing.T) {
 	standInShieldsNoCensor(t, ledger.Protocol3)
 }
@@ -262,13 +261,13 @@ func standInShieldsNoCensor(t *testing.T, protocol ledger.Protocol) {
 					return false
 				}
 				if limit := 3*l.shape.Window + 8; leadsFor(limit) {
-					if stayed, longest = stayed+1, max(longest, l.wait()); leadsFor(2 * limit) {
-						l.fail("seed %d: the censor leads for longer than in any known miss", seed)
-					}
+					stayed, longest = stayed+1, max(longest, l.wait())
 				}
 			})
 		}
-		expected.Require(t, stayed == 0, "the censor still leads in %d runs, where a bundle has waited %v", stayed, longest.Round(ms))
+		if stayed > 0 {
+			t.Errorf("the censor still leads in %d runs, where a bundle has waited %v", stayed, longest.Round(ms))
+		}
 	})
 }
 

@@ -386,3 +386,22 @@ func TestAFloodOfNoncesCannotCrowdOutAMembers(t *testing.T) {
 		t.Error("the member's nonce is not in the next batch")
 	}
 }
+
+// The writer's own copy is worth waiting for only if the leader has lately served that writer.
+func TestAMemberRemindsAtOnceALeaderThatServesOnlyOthers(t *testing.T) {
+	for others := range 4 {
+		fleet := newFleet(1, 4)
+		w, other := fleet.Writer(0), fleet.Writer(1)
+		s := voting(t, fleet, follower(fleet, 0))
+		s.sealed(testnet.Content{Bundles: []*ledger.Bundle{bulky(s.fleet, w, 0)}})
+		for range others {
+			s.sealed(testnet.Content{Bundles: []*ledger.Bundle{owned(s.fleet, other, 0, 1)}})
+		}
+		s.sent = nil
+		s.submit(0, bulky(s.fleet, w, 0))
+		s.run(0)
+		if reminded := len(sentOf[*wire.Submit](s)) > 0; reminded != (others >= 2) {
+			t.Errorf("after %d batches of another's bundles, it has reminded the leader: %t", others, reminded)
+		}
+	}
+}

@@ -12,6 +12,8 @@ type usage struct {
 	round uint64
 	total int
 	by    map[ledger.ProcessorID]int
+	// open says that the slot had a place for one more processor.
+	open bool
 }
 
 func (p *Pool) noteUsage(s *env.Summary) {
@@ -21,7 +23,7 @@ func (p *Pool) noteUsage(s *env.Summary) {
 		if int(slot.Committee) != p.seat.Committee {
 			continue
 		}
-		u := usage{round: slot.Round, by: map[ledger.ProcessorID]int{}}
+		u := usage{round: slot.Round, by: map[ledger.ProcessorID]int{}, open: slot.HasBatch() && fullOfFirstTurns(slot) == nil}
 		if !slot.HasBatch() {
 			u.total = LeastRoom
 		}
@@ -44,4 +46,21 @@ func (p *Pool) Spare(processor ledger.ProcessorID) int {
 		others = max(others, u.total-u.by[processor])
 	}
 	return max(room-largestBundle-others, 0)
+}
+
+// passedOver reports whether this committee's last batches have had none of a processor's bundles, although they had a place for one.
+// That proves nothing, since the processor may have sent none. It only makes the writer's own copy of an alarm not worth waiting for.
+func (p *Pool) passedOver(processor ledger.ProcessorID) bool {
+	const turns = 2
+	served := func(u usage) bool { return u.by[processor] > 0 }
+	open := 0
+	for _, u := range slices.Backward(p.used) {
+		if served(u) {
+			break
+		}
+		if u.open {
+			open++
+		}
+	}
+	return open >= turns
 }
