@@ -31,7 +31,7 @@ each book must be those that execution gave. That sample is there for a fault in
 not notice one wrong balance. The next checkpoint's root would, and the validator would stop. If anything is missing or
 differs, the start logs a warning and goes the old way, which repairs what it can.
 
-**Open holds** are part of a bookmark. From 65,536 of them on, bookmarks come less often in proportion, and a start has more to execute.
+**Open holds** are part of a bookmark. From 65,536 of them on, it has only their positions: see [891](bugs/bug-891-a-flood-holds-up-its-payee.md).
 
 ## Results
 

@@ -1,12 +1,25 @@
 package ledger
 
-import "github.com/tidewater-ledger/tidewater/canon"
+import (
+	"math/bits"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+)
 
 // HoldList is some holds, by position, and never changes. It refers to the table that it was taken from, since copying
 // millions of holds would stop the log. Any goroutine may read it.
 type HoldList struct {
 	table []listed
 	at    []uint32
+}
+
+// ListOf returns a list of some holds, which are by position.
+func ListOf(holds []Hold) HoldList {
+	l := HoldList{make([]listed, len(holds)), make([]uint32, len(holds))}
+	for i := range holds {
+		l.table[i].Hold, l.at[i] = holds[i], uint32(i)
+	}
+	return l
 }
 
 // Len returns how many holds there are.
@@ -37,13 +50,22 @@ func (l *HoldList) CodeUpTo(c *canon.Codec, limit int) {
 	})
 }
 
+// Positions yields those of the holds.
+func (l HoldList) Positions(yield func(uint64) bool) {
+	for _, at := range l.at {
+		if !yield(l.table[at].Position) {
+			return
+		}
+	}
+}
+
 // ListHolds returns the open holds. The draft must have no changes.
 func (s *State) ListHolds() HoldList {
 	t := &s.holds
 	open := HoldList{t.lend(), make([]uint32, 0, len(t.list)-t.ended)}
-	for i := range t.list {
-		if t.list[i].endedAt == 0 {
-			open.at = append(open.at, uint32(i))
+	for i, word := range t.isOpen {
+		for ; word != 0; word &= word - 1 {
+			open.at = append(open.at, uint32(64*i+bits.TrailingZeros64(word)))
 		}
 	}
 	return open

@@ -23,7 +23,7 @@ func TestAFullTableOfHoldsFitsItsBudget(t *testing.T) {
 	before, most, table := heap(), uint64(0), newHoldTable()
 	for i := uint64(1); i <= 3*MaxHoldsInAll; i++ {
 		if i > MaxHoldsInAll {
-			table.end(&table.list[table.find((i-MaxHoldsInAll)*holdGroup)], i*holdGroup-1)
+			table.end(table.find((i-MaxHoldsInAll)*holdGroup), i*holdGroup-1)
 		}
 		table.add(&Hold{i * holdGroup, account(), account(), 1, 1})
 		if i%(1<<17) == 0 {

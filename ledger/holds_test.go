@@ -47,7 +47,7 @@ func TestTheTableOfHoldsAgreesWithAMap(t *testing.T) {
 				t.Fatalf("position %d is found at %d, but its hold is %v", old, at, draft[old])
 			} else if open {
 				ended = append(ended, draft[old])
-				table.end(&table.list[at], position)
+				table.end(at, position)
 				delete(draft, old)
 				continue
 			}

@@ -102,7 +102,8 @@ func (s *State) checkHolds(books *Books) error {
 	for i := range t.list {
 		h := &t.list[i]
 		switch {
-		case t.find(h.Position) != i || i > 0 && h.Position <= t.list[i-1].Position:
+		case t.find(h.Position) != i || i > 0 && h.Position <= t.list[i-1].Position ||
+			(t.isOpen[i/64]>>(i%64)&1 == 1) != (h.endedAt == 0):
 			return broken("the hold at position %d is out of its place", h.Position)
 		case h.endedAt != 0:
 			continue

@@ -488,7 +488,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [881: the room for memos keeps a processor below its peak (partly open)](bug-881-memos-cap-a-processor.md)
 - [882: one payer's large file made others' instant payments time out](bug-882-a-large-file-hides-other-payers.md)
 - [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
-- [891: under the instant preset, one payer can stop a payee's own payments (open)](bug-891-a-flood-holds-up-its-payee.md)
+- [891: under the instant preset, one payer can stop a payee's own payments](bug-891-a-flood-holds-up-its-payee.md)
 - [894: two files of one restart order split the fleet (partly open)](bug-894-two-files-of-one-order.md)
 - [116: a repair left most of its budget unused](bug-116-a-repair-leaves-its-budget-unused.md)
 - [116: one late volume made most of a fleet code everything for five minutes](bug-116-one-late-volume.md)

@@ -3,16 +3,17 @@
 package chain_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // A start executes all that follows the last bookmark.
@@ -36,15 +37,15 @@ func TestOpenHoldsDoNotPutOffABookmark(t *testing.T) {
 			last = position
 		}
 	}
-	if longest > 2*most-50_000 {
-		t.Errorf("%d entries without one are more than are known to pass", longest)
+	if longest > most {
+		t.Errorf("with %d open holds, %d entries passed without a bookmark", holds, longest)
 	}
-	expected.Require(t, longest <= most, "with %d open holds, %d entries passed without a bookmark", holds, longest)
 }
 
-// BenchmarkAStartWithManyHolds times what a bookmark of four million holds costs, and what the entries after one cost a start.
+// BenchmarkAStartWithManyHolds times what each entry costs a start, by execution and by its recorded changes. Four million holds are
+// placed, then as many are accepted in a drawn order while others take their places, and then come plain transfers.
 func BenchmarkAStartWithManyHolds(b *testing.B) {
-	const processors, holds, later, inABundle = 8, 4_000_000, 2_000_000, 1000
+	const processors, each, inABundle = 8, 4_000_000, 1000
 	n := testnet.New(testnet.Shape{Processors: processors, Accounts: 1 << 20, EpochRounds: 1 << 12, Edit: func(g *ledger.Genesis) {
 		g.Params.BatchBytes, g.Quota.OpenHolds, g.Quota.BatchWork = 4*ledger.MaxBatchBytes, ledger.MaxFoundedHolds, 2*ledger.MaxBatchBytes
 	}})
@@ -53,46 +54,75 @@ func BenchmarkAStartWithManyHolds(b *testing.B) {
 	for p := range ledger.ProcessorID(processors) {
 		writers = append(writers, s.Writer(p))
 	}
-	seal := func(entries int, hold bool) {
-		for ; entries > 0; entries -= 4 * processors * inABundle {
+	var bookmark *chain.Bookmark
+	seal := func(entry func(p ledger.ProcessorID, k int) ledger.Entry) int {
+		for entries := each; entries > 0; entries -= 4 * processors * inABundle {
 			var bundles []*ledger.Bundle
 			for i := range 4 * processors {
 				w, list := writers[i%processors], make([]ledger.Entry, inABundle)
 				for k := range list {
-					list[k] = ledger.Entry{From: ledger.Account{Processor: w.Processor, Index: random.Uint32N(1 << 20)}, Amount: 1}
-					if list[k].To = (ledger.Account{Processor: ledger.ProcessorID(random.IntN(processors)), Index: random.Uint32N(1 << 20)}); hold {
-						list[k].HoldUntil = testnet.Start.Add(24 * time.Hour).UnixNano()
-					}
+					list[k] = entry(w.Processor, k)
 				}
 				bundles = append(bundles, w.Bundle(list...))
 			}
-			s.Seal(bundles...)
+			bookmark = cmp.Or(s.Commit(testnet.Content{Bundles: bundles}).Bookmark, bookmark)
+		}
+		return len(s.Blocks)
+	}
+	transfer := func(p ledger.ProcessorID, _ int) ledger.Entry {
+		to := ledger.Account{Processor: ledger.ProcessorID(random.IntN(processors)), Index: random.Uint32N(1 << 20)}
+		return ledger.Entry{From: ledger.Account{Processor: p, Index: random.Uint32N(1 << 20)}, To: to, Amount: 1}
+	}
+	hold := func(p ledger.ProcessorID, _ int) ledger.Entry {
+		e := transfer(p, 0)
+		e.HoldUntil = testnet.Start.Add(24 * time.Hour).UnixNano()
+		return e
+	}
+	ends, open := []int{0, seal(hold)}, s.State.OpenHolds()
+	random.Shuffle(len(open), func(i, j int) { open[i], open[j] = open[j], open[i] })
+	var payable [processors][]uint64
+	for _, h := range open {
+		payable[h.To.Processor] = append(payable[h.To.Processor], h.Position)
+	}
+	ends = append(ends, seal(func(p ledger.ProcessorID, k int) (e ledger.Entry) {
+		if k%2 == 0 {
+			return hold(p, k)
+		}
+		e, payable[p] = ledger.Entry{Kind: ledger.Accept, Resolves: payable[p][0]}, payable[p][1:]
+		return e
+	}), seal(transfer))
+	for last := bookmark; bookmark == last; {
+		seal(transfer)
+	}
+	timeEach := func(way string, add func(*proof.Block) error) {
+		for i, kind := range []string{"hold", "turnover", "transfer"} {
+			began := time.Now()
+			for _, block := range s.Blocks[ends[i]:ends[i+1]] {
+				must(b, add(block))
+			}
+			b.ReportMetric(float64(time.Since(began))/each, "ns/"+way+"-"+kind)
 		}
 	}
-	seal(holds, true)
-	held := len(s.Blocks)
-	seal(later, false)
 	for b.Loop() {
 		state := chain.New(n.Roster, n.Scheme)
-		var began time.Time
-		for i, block := range s.Blocks {
-			if i == 0 || i == held {
-				if i > 0 {
-					b.ReportMetric(float64(time.Since(began))/holds, "ns/hold")
-				}
-				began = time.Now()
-			}
-			if _, err := state.Replay(block); err != nil {
-				b.Fatal(err)
-			}
-		}
-		b.ReportMetric(float64(time.Since(began))/later, "ns/transfer")
-		began = time.Now()
-		snapshot := state.Snapshot()
+		timeEach("executed", func(block *proof.Block) error { _, err := state.Replay(block); return err })
+		began := time.Now()
+		state.Snapshot()
 		b.ReportMetric(time.Since(began).Seconds()*1e3, "ms/stop")
 		began = time.Now()
-		size := len(canon.Encode(snapshot))
+		data, saved := canon.Encode(bookmark), new(chain.Bookmark)
 		b.ReportMetric(time.Since(began).Seconds()*1e3, "ms/encoding")
-		b.ReportMetric(float64(size>>20), "MiB/bookmark")
+		b.ReportMetric(float64(len(data))/(1<<20), "MiB/bookmark")
+		began = time.Now()
+		must(b, canon.Decode(data, saved))
+		recovery, err := chain.Recover(n.Roster, n.Scheme, saved, nil, func([][]int64) {})
+		must(b, err)
+		timeEach("added", recovery.AddBlock)
+		for _, block := range s.Blocks[ends[3]:saved.Height()] {
+			must(b, recovery.AddBlock(block))
+		}
+		_, err = recovery.State()
+		must(b, err)
+		b.ReportMetric(time.Since(began).Seconds(), "s/recovery")
 	}
 }

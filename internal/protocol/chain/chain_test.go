@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -73,18 +73,26 @@ func (sum HoldSum) Toggle(h ledger.Hold) {
 	}
 }
 
-// addChunk takes each hold from its payer's chunk only.
 func (sum HoldSum) addChunk(book int, data []byte) error {
+	holds, err := payersHolds(book, data)
+	for _, h := range holds {
+		sum.Toggle(h)
+	}
+	return err
+}
+
+// payersHolds decodes a chunk of a book, so that each hold is taken from its payer's chunk only.
+func payersHolds(book int, data []byte) ([]ledger.Hold, error) {
 	holds, err := DecodeHolds(data)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, h := range holds {
-		if h.From.Processor.Book() == book {
-			sum.Toggle(h)
-		}
-	}
-	return nil
+	return slices.DeleteFunc(holds, func(h ledger.Hold) bool { return h.From.Processor.Book() != book }), nil
+}
+
+func byPosition(holds []ledger.Hold) []ledger.Hold {
+	slices.SortFunc(holds, func(a, b ledger.Hold) int { return cmp.Compare(a.Position, b.Position) })
+	return holds
 }
 
 // AddEntry adds an entry, which may begin or end a hold.
@@ -100,8 +108,7 @@ func (sum HoldSum) open() []ledger.Hold {
 	for _, h := range sum {
 		holds = append(holds, h)
 	}
-	slices.SortFunc(holds, func(a, b ledger.Hold) int { return cmp.Compare(a.Position, b.Position) })
-	return holds
+	return byPosition(holds)
 }
 
 // OpenHolds returns a copy of the open holds by position, after undoing any open block.

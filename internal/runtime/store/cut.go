@@ -128,7 +128,7 @@ func (s *Store) cutVolumes(kept uint64) error {
 
 func (s *Store) cutCheckpoints(kept uint64, aside folder) error {
 	c := s.checkpoints
-	manifests, chunks := []string{bookmarkName, waypointName}, []string{}
+	manifests, chunks := []string{bookmarkName, namingBookmarkName, waypointName}, []string{}
 	for _, span := range c.list() {
 		if span.Last > kept {
 			manifests = append(manifests, fmt.Sprintf(manifestName, span.First, span.Last))

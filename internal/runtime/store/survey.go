@@ -53,6 +53,7 @@ func (c *checkpoints) survey() error {
 	}
 	return cmp.Or(
 		format.Refusal(c.dir.load(bookmarkName, versioned(new(chain.Bookmark)))),
+		format.Refusal(c.dir.load(namingBookmarkName, versioned(new(chain.Bookmark)))),
 		format.Refusal(c.dir.load(waypointName, versioned(new(waypoint)))),
 	)
 }
