@@ -144,6 +144,54 @@ func TestALeaderKeepsEachProcessorToItsQuota(t *testing.T) {
 	}
 }
 
+func TestReturnsFillAQuotaFromProtocol7On(t *testing.T) {
+	testnet.UnderEachProtocol(t, func(t *testing.T, protocol ledger.Protocol) {
+		begin := func() (*testnet.Sealer, func(committee int) []*ledger.Bundle) {
+			fleet := newFleet(2, 4, withQuotaOf(1), func(g *ledger.Genesis) { g.Protocol = protocol })
+			w, entry := fleet.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
+			entry.Returns = 1
+			return fleet, func(committee int) (two []*ledger.Bundle) {
+				for range 2 {
+					w.Next = owned(fleet, w, committee, 1).ID.Number
+					two = append(two, w.Bundle(slices.Repeat([]ledger.Entry{entry}, ledger.MaxChain/2+1)...))
+				}
+				return two
+			}
+		}
+		fleet, returns := begin()
+		s := committeeLeader(t, fleet)
+		slot, two := s.nextSlot(), returns(s.committee())
+		first, second := s.book(slot, two[0]).Booked, s.book(slot, two[1]).Booked
+		s.submit(0, two[1])
+		if fit := protocol < ledger.Protocol7; !first || second != fit || (len(s.proposed(slot)) == 2) != fit {
+			t.Errorf("a leader books the first: %t, and the second: %t", first, second)
+		}
+		fleet, returns = begin()
+		s = voting(t, fleet, follower(fleet, 0))
+		s.hear(s.proposal(s.batch(0, returns(0)...), 0))
+		if s.run(0); s.voted(proof.Prepare) != (protocol < ledger.Protocol7) {
+			t.Errorf("a member votes for both: %t", s.voted(proof.Prepare))
+		}
+	})
+}
+
+// Its members may have the seal that ends the old protocol before it does.
+func TestALeaderCountsReturnsOnceTheSwitchIsLogged(t *testing.T) {
+	fleet := newFleet(2, 4, withQuotaOf(1), func(g *ledger.Genesis) { g.Protocol = ledger.Protocol6 })
+	w, entry := fleet.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
+	entry.Returns = 1
+	fleet.Seal(w.Bundle(fleet.Network.Approve(fleet.State.Books().Pending, ledger.KeyOf(7), &ledger.Amendment{Protocol: ledger.Protocol7})))
+	s := committeeLeader(t, fleet)
+	var booked []bool
+	for range 2 {
+		w.Next = owned(fleet, w, s.committee(), 1).ID.Number
+		booked = append(booked, s.book(s.nextSlot(), w.Bundle(slices.Repeat([]ledger.Entry{entry}, ledger.MaxChain/2+1)...)).Booked)
+	}
+	if protocol := fleet.State.Roster().Protocol; protocol != ledger.Protocol6 || !booked[0] || booked[1] {
+		t.Errorf("under protocol %d it books %v", protocol, booked)
+	}
+}
+
 func TestMembersRefuseABatchThatBreaksTheRules(t *testing.T) {
 	for name, c := range map[string]struct {
 		add   func(fleet *testnet.Sealer, over *ledger.Bundle) *ledger.Bundle

@@ -136,6 +136,25 @@ func TestABundleThatStopsBeingGenuine(t *testing.T) {
 	}
 }
 
+// Otherwise its members would depose one leader after another.
+func TestNoLeaderOwesABundleThatASwitchHasPutOverTheQuota(t *testing.T) {
+	fleet := newFleet(1, 4, withQuotaOf(1), func(g *ledger.Genesis) { g.Protocol = ledger.Protocol6 })
+	w, entry := fleet.Writer(0), testnet.Transfer(1, "0:1", "1:1", 1)
+	entry.Returns = 1
+	s := voting(t, fleet, follower(fleet, 0))
+	if s.submit(0, w.Bundle(slices.Repeat([]ledger.Entry{entry}, ledger.MaxChain+1)...)); s.Status().PooledBytes == 0 {
+		t.Fatal("it is not watched")
+	}
+	before := len(fleet.Blocks)
+	fleet.Switch(ledger.Protocol7)
+	for _, block := range fleet.Blocks[before:] {
+		s.replay(block)
+	}
+	if s.Status().PooledBytes > 0 {
+		t.Error("it is still watched")
+	}
+}
+
 // The processor books a bundle for each of a leader's coming slots, and then rotates the key that granted them.
 func TestALeaderDoesNotProposeWhatARotationHasRevoked(t *testing.T) {
 	fleet := newFleet(2, 4)
