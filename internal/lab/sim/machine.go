@@ -73,6 +73,9 @@ func (w *world) addMachine(id ledger.ValidatorID) *machine {
 
 func (m *machine) now() time.Time { return m.clock.read(m.w.now) }
 
+// loadsSlowly reports whether the machine spends all the time that it is down on loading. The others load in no time.
+func (m *machine) loadsSlowly() bool { return m.id%3 != 0 }
+
 // start runs a new process on whatever the disk holds.
 func (m *machine) start() {
 	if m.up() || m.dead {
@@ -85,7 +88,10 @@ func (m *machine) start() {
 	}
 	w.tracef(m.host, "starts at height %d", state.Height())
 	w.fill(m.config.Nonce[:])
-	m.config.Link = m.inflow()
+	m.config.Link, m.config.Loading = m.inflow(), 0
+	if m.endedAt > 0 && m.loadsSlowly() {
+		m.config.Loading = w.now - m.endedAt
+	}
 	// A liar's core must not stand down on seeing the votes that are cast in its name.
 	m.config.TrustJournal = m.config.TrustJournal || m.faulty
 	m.memory = memory{height: state.Height(), startedAt: w.now}

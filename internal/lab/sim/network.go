@@ -30,6 +30,7 @@ type host struct {
 	peer     wire.Peer
 	region   int
 	clock    clock
+	endedAt  time.Duration  // its last process, or 0
 	process  *process       // nil while it is down
 	uplink   *uplink        // nil if sending takes no time
 	downlink *testlink.Link // nil if receiving takes no time

@@ -64,6 +64,7 @@ func (w *world) launch(h *host, program program) {
 func (w *world) end(h *host) {
 	if h.up() {
 		w.tracef(h, "stops")
+		h.endedAt = w.now
 		if h.process = nil; h.downlink != nil {
 			h.downlink.Clear()
 		}

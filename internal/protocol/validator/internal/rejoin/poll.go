@@ -24,6 +24,24 @@ const (
 func pollAfter(e *env.Env) time.Duration { return e.Timing.Resume * 3 / 5 }
 func pollEvery(e *env.Env) time.Duration { return 3 * e.Timing.Retry() }
 
+// Loaded is the log that a validator found on its disk, and when it had read that.
+type Loaded struct {
+	Height uint64
+	At     time.Time
+	Took   time.Duration
+}
+
+// QuietSince returns since when the validator's log has stood still, given the time of its last seal or else of its start. Witnesses
+// of the height on its disk show that the fleet has stood still while it loaded too, so it need not wait for that again. Otherwise
+// all who come up in the last seconds before the first seal would miss it, and leave most committees without a quorum.
+// Its greetings get their answers first, so that a start beside a moving log polls nobody.
+func (l Loaded) QuietSince(e *env.Env, sealedAt time.Time) time.Time {
+	if e.Log.Height() == l.Height && l.Took > 0 && e.Await(l.At.Add(pollEvery(e))) {
+		return sealedAt.Add(-min(l.Took, e.Timing.Resume))
+	}
+	return sealedAt
+}
+
 // poll is the search for witnesses at one height.
 type poll struct {
 	witnesses map[ledger.ValidatorID]bool
