@@ -526,3 +526,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1263: in an overload over long links, a quiet processor waits longer](bug-1263-a-longer-queue-over-long-links.md)
 - [1264: members that left a view at once spoilt the first header after many faults](bug-1264-early-complaints-spoil-a-header.md)
 - [1265: the independent check refused a true answer after a key was replaced](bug-1265-the-judge-refused-a-true-answer.md)
+- [1266: a finished period's report named an earlier position than the gateway had given](bug-1266-a-finished-periods-position-went-back.md)

@@ -143,8 +143,13 @@ func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
 	e2e.Eventually(t, "the client to be ahead", func() bool { return g.Client.Progress().Position > g.History.Position() })
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	if _, err := g.Place(ctx, Period{Before: g.History.Cursor().Time}, call.Floor{}); err != nil {
+	given := g.Client.Progress()
+	placed, err := g.Place(ctx, Period{Before: g.History.Cursor().Time}, call.Floor{})
+	if err != nil {
 		t.Fatalf("the period got %v", err)
+	}
+	if placed.LogPosition < given.Position || placed.LogTime < given.Time || placed.Last > g.History.Position() {
+		t.Errorf("after position %d, a period that ends at %d is answered as of %d", given.Position, placed.Last, placed.LogPosition)
 	}
 	t.Run("with a horizon", func(t *testing.T) {
 		period, err := g.Place(t.Context(), Period{Account: ledger.Account{Index: 1}, Before: g.History.Cursor().Time}, call.Floor{})

@@ -35,8 +35,8 @@ type Period struct {
 	Account       ledger.Account
 	Since, Before int64  // Unix nanoseconds; zero if not given
 	After, Last   uint64 // positions: the lines are above the one, and not above the other
-	LogTime       int64  // the history was complete up to this time when the positions were found,
-	LogPosition   uint64 // and this was its position then
+	LogTime       int64  // what the history had of the period was complete up to this time when the positions were found,
+	LogPosition   uint64 // and this was the log's position then
 	Accounts      uint32 // how many the processor had by then,
 	Processors    int    // and how many the network had
 }
@@ -88,8 +88,9 @@ func (v *View) Place(ctx context.Context, p Period, floor call.Floor) (Period, e
 	}
 	// The history trails the answers a little, and a statement must show all that the gateway has confirmed.
 	// None of that is in a period that the history has whole, and a gateway that is shut out or cut off would wait for ever.
-	least := max(v.Client.Progress().Position, v.Least(floor))
-	if p.Before != 0 && v.History.Cursor().Time >= p.Before-1 {
+	given := max(v.Client.Progress().Position, v.Least(floor))
+	least, whole := given, p.Before != 0 && v.History.Cursor().Time >= p.Before-1
+	if whole {
 		least = uint64(floor.MinPosition)
 	}
 	if err := v.History.Await(ctx, least); err != nil {
@@ -100,6 +101,9 @@ func (v *View) Place(ctx context.Context, p Period, floor call.Floor) (Period, e
 		return Period{}, call.Learning()
 	}
 	p.Last, p.LogTime, p.LogPosition = math.MaxUint64, at.Time, at.Position
+	if whole { // it is just the same later on, and no answer may name an earlier position than another has
+		p.LogTime, p.LogPosition = max(at.Time, progress.Time), max(at.Position, progress.Position, given)
+	}
 	p.Accounts, p.Processors = progress.Accounts, progress.Processors
 	if p.Since != 0 {
 		start, err := v.History.PositionBefore(p.Since)
