@@ -66,7 +66,7 @@ func (s *Set) DropGuests() {
 	for i, entry := range ledger.Entries(s.env.Config.Processor, old.Payload) {
 		if w := old.Waiters[i]; !w.isGuest() {
 			s.queue.add(entry, w)
-		} else if first, pending := s.firstWaiter(entry.Key); pending && first == w {
+		} else if first, pending := s.firstWaiter(entry.Key); pending && first.is(w) {
 			s.give(w, env.Result{})
 			s.settle(entry.Key)
 		}

@@ -19,6 +19,12 @@ type Waiter struct {
 	returns  bool // its entry names a payment
 }
 
+// is reports whether two wait for the same entry of one request. Only a queue's copy knows whether that is a return.
+func (w Waiter) is(other Waiter) bool {
+	w.returns = other.returns
+	return w == other
+}
+
 func (w Waiter) answer(result env.Result) env.Answer {
 	return env.Answer{Request: w.request, Index: int(w.index), Result: result}
 }

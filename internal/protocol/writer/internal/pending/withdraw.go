@@ -69,7 +69,7 @@ func (s *Set) dropQueued() {
 	for i, entry := range ledger.Entries(s.env.Config.Processor, old.Payload) {
 		if w := old.Waiters[i]; s.isWanted(entry.Key, w) {
 			s.queue.add(entry, w)
-		} else if first, pending := s.firstWaiter(entry.Key); pending && first == w {
+		} else if first, pending := s.firstWaiter(entry.Key); pending && first.is(w) {
 			for _, each := range append(s.again[entry.Key], w) {
 				s.tellBroken(each, entry.Key, env.Pending)
 			}
