@@ -15,5 +15,4 @@ The doubt ends sooner if the clock goes back, or if a seal agrees with it, so on
 
 **Still open.** An error that lasts longer, or that is there when validators start. `TestTheLogGoesOnAfterClocksThatWereAllFast` is expected to fail. So is the black-box scenario `fast-clocks`, in exactly three promises.
 
-**A slow drift.** A model that reviewed the design proposed to ask the processors' clocks in every epoch. That was worked through, and not built. Validators whose clocks drift ahead together hear just what they would if most processors' clocks drifted behind, or those lied.
-Progress is promised in the second case, since a running log assumes nothing of processors. So a rule that stops the first breaks that promise, and in a network of one or two processors lets one of them halt the log at will. Only a third source of time can tell the two apart.
+**A slow drift** is mended by [1360](bug-1360-clocks-drifted-ahead-together.md), which also shows why clocks that the processors share cannot be.

@@ -1,9 +1,14 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
+
+// ClockGap is the most by which a validator's clock may be ahead of a processor's, and still agree with it.
+const ClockGap = 15 * time.Second
 
 // Inquiry asks a processor or a validator what it last saw of the log, and what time it is. It is sent under every protocol.
 type Inquiry struct {
@@ -18,6 +23,7 @@ func (m *Inquiry) Code(c *canon.Codec) {
 }
 
 // Observation answers an Inquiry. It proves nothing, so it can give or withhold only its sender's own consent.
+// One that has only a Clock comes unasked, from a client that has seen a header dated over ClockGap beyond that.
 type Observation struct {
 	Nonce ledger.Nonce
 	Clock int64 // the sender's, in Unix nanoseconds

@@ -231,3 +231,19 @@ func TestTwoIdleMainGatewaysTakeTurnsEverMoreRarely(t *testing.T) {
 		t.Errorf("they have swapped %d times", swaps)
 	}
 }
+
+func TestAWriterTellsTheTimeUnaskedOnlyToALogThatIsAhead(t *testing.T) {
+	for slow, objects := range map[time.Duration]bool{-time.Hour: false, 0: false, 14 * time.Second: false, 18 * time.Second: true} {
+		w := newWorld(t, testnet.Shape{Committees: 4, Size: 30})
+		u, told := w.start(func(c *Config) { c.WallClock = func() time.Time { return w.now.Add(-slow) } }), map[uint16]int{}
+		w.run(6 * time.Second)
+		for _, e := range u.sent {
+			if m, is := e.Message.(*wire.Observation); is && *m == (wire.Observation{Clock: m.Clock}) {
+				told[e.To.ID]++
+			}
+		}
+		if objects && (len(told) != 120 || slices.Max(slices.Collect(maps.Values(told))) > 3) || !objects && len(told) > 0 {
+			t.Errorf("with a clock that is %v slow, it has told %v", slow, told)
+		}
+	}
+}

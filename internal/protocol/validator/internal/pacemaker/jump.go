@@ -3,6 +3,8 @@ package pacemaker
 import (
 	"math"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
 // A header's time only grows, so one that a quorum seals by fast clocks stops the log until true clocks reach it. A validator therefore
@@ -10,7 +12,7 @@ import (
 // confirmed, and what the monotonic clock has counted since. Package rejoin decides whose word confirms a clock.
 
 // Gap is the most by which a clock may be unproven. A smaller error costs less than the doubt would.
-const Gap = 15 * time.Second
+const Gap = wire.ClockGap
 
 // jump is what is known of the wall clock.
 type jump struct {

@@ -14,6 +14,10 @@ const doubtFor = pacemaker.Gap
 
 // BelievesClock reports whether the validator may date and vote for headers by its clock. If that is in doubt, it asks others.
 func (r *Rejoiner) BelievesClock(quietSince time.Time) bool {
+	if t := r.outvoted(); t != nil {
+		r.awaitClocks(t)
+		return false
+	}
 	if r.pace.DoubtsClock() && r.current && r.clockIsConfirmed(quietSince) {
 		r.pace.BelieveClock()
 	}

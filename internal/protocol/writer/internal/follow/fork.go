@@ -30,6 +30,7 @@ type Witness struct {
 
 	probes map[ledger.ValidatorID]*probe
 	showing
+	objecting
 }
 
 // probe is a question for a validator's own last header.
