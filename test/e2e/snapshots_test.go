@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,7 +232,9 @@ func TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent(t *testing.T) {
 		d.startValidators()
 		d.mains[0].Start()
 		time.Sleep(20 * time.Second)
-		expected.Require(t, !d.statuses()[0].Current, "the snapshots have resumed")
+		if s := d.statuses()[0]; s.Current || s.Waits == nil || !strings.Contains(s.Waits.Advice, "[0] have a standby") {
+			t.Errorf("the snapshots have resumed, or do not wait for the standby: %+v", s)
+		}
 	})
 }
 
@@ -286,4 +289,76 @@ func TestABlackoutNeedsNoOperatorOnceAStandbyHasPaidAndGone(t *testing.T) {
 		d.startValidators()
 		d.mustPay("after the blackout", 0)
 	})
+}
+
+// takeOver has a standby pay for processor 0, and then sets the fleet back to snapshots from before that payment. It reports whether
+// the former writer's word lets those resume.
+func (d *disaster) takeOver(standby *memfleet.Gateway) (resumed bool) {
+	var snapshots []func()
+	for _, v := range d.Validators {
+		snapshots = append(snapshots, v.Snapshot())
+	}
+	if d.spares = append(d.spares, standby); !d.pays(0, standby) {
+		d.t.Fatal("the standby cannot pay")
+	}
+	time.Sleep(3 * time.Second)
+	d.stopAll()
+	for _, restore := range snapshots {
+		restore()
+	}
+	d.startValidators()
+	d.mains[0].Start()
+	time.Sleep(20 * time.Second)
+	return d.statuses()[0].Current
+}
+
+// The writer never hears of this spare, which starts only once it has died.
+func TestAWriterThatASpareReplacedDoesNotConsent(t *testing.T) {
+	for name, before := range map[string]bool{"before the snapshots": true, "after them": false} {
+		t.Run(name, func(t *testing.T) {
+			memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+				d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1361))}
+				d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+				d.mustPay("at first", 0)
+				d.mains[0].Kill()
+				spare := f.Gateway(0, gateway.Config{Standby: true})
+				if before && !d.pays(0, spare) {
+					t.Fatal("the spare cannot pay")
+				}
+				time.Sleep(time.Second)
+				expected.Require(t, !d.takeOver(spare), "the snapshots have resumed")
+			})
+		})
+	}
+}
+
+// The seed draws how many standbys run, which of them takes over, when the writer dies, and who is started first.
+func TestAWritersWordCountsOnceItsStandbysAreHeard(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+				d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(seed, 1361))}
+				d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+				for range 1 + d.random.IntN(3) {
+					d.spares = append(d.spares, f.Gateway(0, gateway.Config{Standby: true}))
+				}
+				d.mustPay("at first", 0)
+				time.Sleep(time.Duration(3000+d.random.IntN(5000)) * time.Millisecond)
+				d.stopAll()
+				d.startValidators()
+				all := slices.Concat(d.mains, d.spares)
+				for _, i := range d.random.Perm(len(all)) {
+					all[i].Start()
+				}
+				d.mustPay("after a blackout", 0)
+				time.Sleep(time.Duration(3000+d.random.IntN(5000)) * time.Millisecond)
+				d.mains[0].Kill()
+				time.Sleep(time.Duration(d.random.IntN(20000)) * time.Millisecond)
+				if d.takeOver(d.spares[d.random.IntN(len(d.spares))]) {
+					t.Error("the snapshots have resumed")
+				}
+			})
+		})
+	}
 }

@@ -29,7 +29,7 @@ type Observation struct {
 	Clock int64 // the sender's, in Unix nanoseconds
 	// The rest is from a header, and is zero where the sender does not know it. A validator names its last. A client names one that the
 	// asker has lost, or the asker's own if a restart order goes on from that, or else the last that it saw while that was new.
-	// It gives a Time only for one that it saw so.
+	// It gives a Time only for one that it saw so. With such a sighting, or with nothing, it gives its Company in place of a Roster.
 	Height, Position uint64
 	Time             int64
 	Roster           canon.Hash

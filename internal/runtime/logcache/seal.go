@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/stamp"
@@ -63,23 +64,42 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 }
 
 // parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
-// A copy of the writer's folder has seen what that had. But the original may go on writing, so the generation is not the copy's.
+// A copy of the writer's folder has seen what that had. But the original may go on writing, so neither the generation nor the ID is the copy's.
 func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting) {
-	record := f.record(s)
-	if _, err := binary.Decode(slot[len(record):], binary.BigEndian, &seen); err != nil || !bytes.HasPrefix(slot, withSighting(record, seen)) {
+	var header [3]uint64
+	end, found := readNumbers(slot, len(f.record(s)), &header)
+	if !found {
 		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}
 	}
-	if !stamp.IsOrigin(filepath.Dir(f.path), slot[len(withSighting(record, seen)):]) {
-		seen.Generation = 0
+	seen = writer.Sighting{Height: header[0], Time: int64(header[1]), Generation: header[2]}
+	var c company
+	if _, found := readNumbers(slot, end+stamp.OriginSize, &c); found {
+		seen.Folder, seen.Standbys = c.Folder, c.Standbys
+	}
+	if !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]) {
+		seen.Generation, seen.Folder = 0, 0
 	}
 	return seen
 }
 
-// withSighting adds a sighting to a record, and a checksum of both.
-func withSighting(record []byte, seen writer.Sighting) []byte {
-	for _, field := range [...]uint64{seen.Height, uint64(seen.Time), seen.Generation} {
-		record = binary.BigEndian.AppendUint64(record, field)
+// company is the last part of a slot, after the seal's record, the rest of the sighting and the folder's origin.
+type company struct {
+	Folder   wire.FolderID
+	Standbys wire.Standbys
+}
+
+// readNumbers reads what withNumbers has added at an offset.
+func readNumbers(slot []byte, at int, part any) (end int, found bool) {
+	if _, err := binary.Decode(slot[min(at, len(slot)):], binary.BigEndian, part); err != nil {
+		return 0, false
 	}
+	whole := withNumbers(bytes.Clone(slot[:at]), part)
+	return len(whole), bytes.HasPrefix(slot, whole)
+}
+
+// withNumbers adds some numbers to a record, and a checksum of both.
+func withNumbers(record []byte, part any) []byte {
+	record, _ = binary.Append(record, binary.BigEndian, part) // it has a fixed size
 	sum := canon.Sum("sighting", record)
 	return append(record, sum[:]...)
 }
@@ -122,7 +142,7 @@ func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	if f.last != nil && s.Header.Height <= f.last.Header.Height {
 		return nil
 	}
-	record := withSighting(f.record(s), f.seen)
+	record := withNumbers(f.record(s), [...]uint64{f.seen.Height, uint64(f.seen.Time), f.seen.Generation})
 	err := f.write(record)
 	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < 3; tries++ { // its folder has been deleted, or is being
 		if err = durable.MkdirAll(filepath.Dir(f.path), 0o700); err == nil {
@@ -136,7 +156,7 @@ func (f *SealFile) KeepSeal(s *proof.Sealed) error {
 	return nil
 }
 
-// write adds the folder's origin to a record. It opens the file each time, so that it comes back if it is deleted.
+// write adds the folder's origin and company to a record. It opens the file each time, so that it comes back if it is deleted.
 func (f *SealFile) write(record []byte) error {
 	_, missing := os.Stat(f.path)
 	if !f.listed || missing != nil {
@@ -146,7 +166,7 @@ func (f *SealFile) write(record []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(append(record, f.origin...), int64(f.next))
+	_, err = file.WriteAt(withNumbers(append(record, f.origin...), company{f.seen.Folder, f.seen.Standbys}), int64(f.next))
 	if err = errors.Join(err, file.Close()); err != nil || f.listed && missing == nil {
 		return err
 	}

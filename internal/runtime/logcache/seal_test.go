@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 )
 
@@ -76,7 +77,7 @@ func TestASightingIsKeptWithItsSeal(t *testing.T) {
 		}
 		return f
 	}
-	for _, seen := range []writer.Sighting{{Height: 1, Time: 2, Generation: 3}, {Generation: 3}, {}} {
+	for _, seen := range []writer.Sighting{{Height: 1, Time: 2, Generation: 3}, {Generation: 3}, {Folder: 4, Standbys: [...]wire.FolderID{5, 6, 7, 8}}, {}} {
 		f := open()
 		f.NoteSighting(seen)
 		if err := f.KeepSeal(&fleet.Seal().Sealed); err != nil || open().LastSighting() != seen {
@@ -102,7 +103,7 @@ func TestACopyOfTheWritersFolderDoesNotHoldItsGeneration(t *testing.T) {
 		return f
 	}
 	f := open(original)
-	f.NoteSighting(writer.Sighting{Height: 1, Time: 2, Generation: 3})
+	f.NoteSighting(writer.Sighting{Height: 1, Time: 2, Generation: 3, Folder: 4})
 	if err := errors.Join(f.KeepSeal(&fleet.Seal().Sealed), os.CopyFS(copied, os.DirFS(original))); err != nil {
 		t.Fatal(err)
 	}

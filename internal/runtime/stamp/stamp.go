@@ -99,6 +99,9 @@ func Adopt(folder string, validator ledger.ValidatorID) error {
 	return errors.Join(noteUntrailed(folder), put(folder, s.validator, s.run))
 }
 
+// OriginSize is the length of an Origin.
+const OriginSize = 16
+
 // Origin returns bytes by which IsOrigin tells a folder from its copies.
 func Origin(folder string) ([]byte, error) {
 	id, err := identityOf(folder)
@@ -108,5 +111,5 @@ func Origin(folder string) ([]byte, error) {
 // IsOrigin reports whether some bytes are known to begin with a folder's Origin.
 func IsOrigin(folder string, origin []byte) bool {
 	id, err := identityOf(folder)
-	return err == nil && len(origin) >= 16 && id.is(identity{binary.BigEndian.Uint64(origin), binary.BigEndian.Uint64(origin[8:])})
+	return err == nil && len(origin) >= OriginSize && id.is(identity{binary.BigEndian.Uint64(origin), binary.BigEndian.Uint64(origin[8:])})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/env"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator/internal/pacemaker"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // doubtFor is how long a validator waits before it believes a jump of its clock on few words or none. A brief error shows by ending,
@@ -29,7 +30,7 @@ func (r *Rejoiner) clockIsConfirmed(quietSince time.Time) bool {
 	if e.Log.Height() == 0 { // a first start asks nobody
 		return jumpedAt.IsZero() || e.Await(jumpedAt.Add(doubtFor))
 	}
-	t := r.tally(func(w word) stance {
+	t := r.tally(func(_ ledger.ProcessorID, w word) stance {
 		switch {
 		case w.heardAt.Before(jumpedAt):
 			return silent

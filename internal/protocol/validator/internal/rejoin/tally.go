@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -27,21 +28,30 @@ type stance int
 const (
 	silent stance = iota
 	unaware
+	unaccompanied // its writer would consent, and one of its standbys is silent
 	consents
 	dissents
 )
 
 // stanceOnLog judges a word on whether this validator's log has lost a block.
-func (r *Rejoiner) stanceOnLog(w word) stance {
+func (r *Rejoiner) stanceOnLog(p ledger.ProcessorID, w word) stance {
 	last := r.place()
+	ordered := last.Height == r.env.Log.Roster().Order().Height
 	switch {
 	case w.highest > last.Height+1:
 		return dissents
-	case w.latest >= last.Time-int64(nearTime), w.watched > 0 && w.watched+nearBlocks >= last.Height,
-		w.ordered && last.Height == r.env.Log.Roster().Order().Height, r.unused():
+	case w.ordered && ordered, r.unused():
 		return consents
+	case w.latest < last.Time-int64(nearTime) && (w.watched == 0 || w.watched+nearBlocks < last.Height):
+		return unaware
+	case w.company == nil || ordered: // an order ends every generation, and standbys may start on empty folders after it
+		return consents
+	case w.company.Generation < r.env.Log.Books().Of(p).Generation: // another client has taken over since
+		return unaware
+	case slices.ContainsFunc(w.company.Standbys[:], func(f wire.FolderID) bool { return f != 0 && !slices.Contains(w.folders, f) }):
+		return unaccompanied
 	}
-	return unaware
+	return consents
 }
 
 // unused reports whether this start has come soon after the last block of a log in which no processor has written.
@@ -56,14 +66,14 @@ func (r *Rejoiner) unused() bool {
 
 // tally is how the processors stand on a question.
 type tally struct {
-	all, consenting             int
-	needed                      int // more that must consent
-	silent, unaware, dissenting []ledger.ProcessorID
+	all, consenting                            int
+	needed                                     int // more that must consent
+	silent, unaware, unaccompanied, dissenting []ledger.ProcessorID
 	// halfDissent is true if half of all do, or half of those that have paid and are not suspended. It outweighs a waiver.
 	halfDissent bool
 }
 
-func (r *Rejoiner) tally(judge func(word) stance) (t tally) {
+func (r *Rejoiner) tally(judge func(ledger.ProcessorID, word) stance) (t tally) {
 	books, paying, objecting := r.env.Log.Books(), 0, 0
 	for i := range books.Books {
 		p, s := ledger.BookOwner(i), silent
@@ -71,13 +81,15 @@ func (r *Rejoiner) tally(judge func(word) stance) (t tally) {
 			continue
 		}
 		if w, spoke := r.processors[p]; spoke {
-			s = judge(w)
+			s = judge(p, w)
 		}
 		switch t.all++; s {
 		case silent:
 			t.silent = append(t.silent, p)
 		case unaware:
 			t.unaware = append(t.unaware, p)
+		case unaccompanied:
+			t.unaccompanied = append(t.unaccompanied, p)
 		case consents:
 			t.consenting++
 		case dissents:
@@ -101,7 +113,7 @@ func (r *Rejoiner) tally(judge func(word) stance) (t tally) {
 
 // unconfirmed returns those that neither consent nor dissent.
 func (t *tally) unconfirmed() []ledger.ProcessorID {
-	return slices.Sorted(slices.Values(slices.Concat(t.silent, t.unaware)))
+	return slices.Sorted(slices.Values(slices.Concat(t.silent, t.unaware, t.unaccompanied)))
 }
 
 func (t *tally) describe(dissent string) string {
@@ -113,6 +125,7 @@ func (t *tally) describe(dissent string) string {
 	}
 	add(t.silent, "are silent")
 	add(t.unaware, "have only gateways that did not see the log stop")
+	add(t.unaccompanied, "have a standby that was running, and has not been heard")
 	add(t.dissenting, dissent)
 	return "processors " + strings.Join(parts, ", and ")
 }

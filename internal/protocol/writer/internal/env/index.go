@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -55,7 +56,9 @@ type SealKeeper interface {
 type Sighting struct {
 	Height     uint64
 	Time       int64
-	Generation uint64 // the last that a client with this folder held
+	Generation uint64        // the last that a client with this folder held
+	Folder     wire.FolderID // zero until it has seen a header so
+	Standbys   wire.Standbys // as of that header
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.

@@ -31,6 +31,7 @@ type Witness struct {
 	probes map[ledger.ValidatorID]*probe
 	showing
 	objecting
+	company
 }
 
 // probe is a question for a validator's own last header.

@@ -23,11 +23,20 @@ func (w *Witness) note(seen env.Sighting) {
 	}
 }
 
-// SawLive notes that the head is as recent as any client's can be. Keep must follow.
-func (w *Witness) SawLive(writing bool) {
-	at, seen := w.head.cursor, env.Sighting{Generation: w.sighting().Generation}
-	if writing || seen.Generation == at.Tip.Generation {
-		seen = env.Sighting{Height: at.Height, Time: at.Time, Generation: at.Tip.Generation}
+// Saw follows new blocks. They are live if the head is as recent as any client's can be. Keep must follow.
+func (w *Witness) Saw(live, writing bool) {
+	if !live && !writing {
+		return
+	}
+	at, seen := &w.head.cursor, w.sighting()
+	if writing {
+		seen.Generation = at.Tip.Generation
+	}
+	if live {
+		w.addCompany(&seen)
+		if seen.Height, seen.Time = at.Height, at.Time; seen.Generation != at.Tip.Generation {
+			seen = env.Sighting{Generation: seen.Generation, Folder: seen.Folder}
+		}
 	}
 	w.note(seen)
 }
@@ -46,7 +55,8 @@ func (w *Witness) word(height uint64) *wire.Observation {
 	switch order := newest.Order(); {
 	case last.Height > height+1:
 		word := &wire.Observation{Height: last.Height, Position: last.Position}
-		if last.Height == seen.Height { // a time makes it a sighting, for when the validator has caught up
+		// A time makes it a sighting, for when the validator has caught up. It has no room to say who else must be heard.
+		if last.Height == seen.Height && seen.Standbys == (wire.Standbys{}) {
 			word.Time = seen.Time
 		}
 		if w.seal != nil && w.place.Height == last.Height {
@@ -58,5 +68,7 @@ func (w *Witness) word(height uint64) *wire.Observation {
 	case order.Height > 0 && order.Height == height:
 		return &wire.Observation{Height: order.Height, Position: order.Position, Time: seen.Time, Roster: newest.Hash}
 	}
-	return &wire.Observation{Height: seen.Height, Time: seen.Time}
+	word := &wire.Observation{Height: seen.Height, Time: seen.Time}
+	word.SetCompany(wire.Company{Generation: seen.Generation, Self: seen.Folder, Standbys: seen.Standbys})
+	return word
 }

@@ -1,0 +1,70 @@
+package follow
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
+)
+
+// A standby counts as stopped once the log has gone on for so long, and for so many blocks, without its beacon. A blackout then does not wait for it.
+const (
+	standbyTime   = 2500 * time.Millisecond
+	standbyBlocks = 2
+)
+
+// standby is another client of the processor, with the Writer's last header when that was heard.
+type standby struct {
+	folder wire.FolderID
+	height uint64
+	time   int64
+}
+
+type company struct {
+	standbys []standby
+	recalled bool // those of the folder's last run
+}
+
+// OnStandby takes the folder of another client that runs. Zero is none.
+func (w *Witness) OnStandby(folder wire.FolderID) {
+	if folder == 0 || folder == w.sighting().Folder {
+		return
+	}
+	heard := standby{folder, w.head.cursor.Height, w.head.cursor.Time}
+	if i := slices.IndexFunc(w.standbys, func(s standby) bool { return s.folder == folder }); i >= 0 {
+		w.standbys[i] = heard
+	} else if len(w.standbys) < len(wire.Standbys{}) {
+		w.standbys = append(w.standbys, heard)
+	}
+}
+
+// addCompany gives a sighting the standbys that still run, and a folder its ID. A client that keeps nothing has none, and nobody waits for it.
+func (w *Witness) addCompany(seen *env.Sighting) {
+	if !w.recalled {
+		w.recalled = true
+		for _, folder := range seen.Standbys {
+			w.OnStandby(folder)
+		}
+	}
+	at := &w.head.cursor
+	w.standbys = slices.DeleteFunc(w.standbys, func(s standby) bool { return at.Height > s.height+standbyBlocks && at.Time > s.time+int64(standbyTime) })
+	seen.Standbys = wire.Standbys{}
+	for i, s := range w.standbys {
+		seen.Standbys[i] = s.folder
+	}
+	if seen.Folder == 0 && w.keeper != nil {
+		drawn := canon.Sum("folder", w.env.Config.Seed[:])
+		seen.Folder = wire.FolderID(binary.BigEndian.Uint32(drawn[:]) | 1)
+	}
+}
+
+// StandsBy returns the ID of the Writer's folder if another client holds the generation, or else zero.
+func (w *Witness) StandsBy() wire.FolderID {
+	if seen := w.sighting(); seen.Generation != w.head.cursor.Tip.Generation {
+		return seen.Folder
+	}
+	return 0
+}
