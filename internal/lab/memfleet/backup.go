@@ -35,7 +35,7 @@ func (v *Validator) MarkRestored() {
 func (v *Validator) LoseMachine() {
 	v.Stop()
 	keys := filepath.Dir(v.fleet.Dir.ValidatorKey(v.ID))
-	for _, pattern := range []string{"validator-%d.key.roster*", "voted-%d-*", "validator-%d-*.used"} {
+	for _, pattern := range []string{"validator-%d.key.roster*", "voted-%d-*", "arrived-%d-*", "validator-%d-*.used"} {
 		paths, err := filepath.Glob(filepath.Join(keys, fmt.Sprintf(pattern, v.ID)))
 		v.fleet.must(err)
 		for _, path := range paths {

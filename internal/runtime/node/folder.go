@@ -123,17 +123,24 @@ func (n *node) foundJournal() (stamp.Journal, error) {
 // settleFolder ends a start's judgement. From then on the machine counts as the validator's own.
 //
 // A backup from before a restart order is just like the folder that first began it, and lacks the order's mark. So an order is begun
-// only if it is given to a machine on which the validator has run already. One that came with a restored machine may be an old one.
+// only on a machine on which the validator has run since before its proposal. Any other gets the order's mark, which only an operator takes off.
 func (n *node) settleFolder() error {
 	if n.stamps.Unread() != nil && n.unread != nil { // a later start may be able to tell
 		n.staleOrder = true
 		return nil
-	} else if given := n.options.Order; given != nil && !n.stamps.Unbroken() {
+	}
+	arrived := n.readArrival()
+	if !n.stamps.Unbroken() {
+		arrived = arrival{date: time.Now().Unix()}
+		n.noteArrival(arrived)
+	}
+	if given := n.options.Order; given != nil && (!n.stamps.Unbroken() || arrived.missed(given.Trust.Roster)) {
 		if err := given.Begun.Set(); err != nil {
 			n.log.Warn("nothing notes that --restart may be older than this disk", "error", err)
 			n.staleOrder = true
 			return nil
 		}
+		n.noteArrival(arrival{arrived.date, given.Trust.Roster.Hash.String()})
 	}
 	if err := n.stamps.Settle(n.log); err != nil {
 		return fmt.Errorf("stamping %s: %w", n.setup.DataDir, err)

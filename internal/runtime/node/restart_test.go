@@ -37,6 +37,7 @@ func TestAValidatorThatHasVotedUnderAnOrderDoesNotBeginItOnAnotherDisk(t *testin
 		} else {
 			run(nil)
 		}
+		(&node{setup: &setup}).noteArrival(arrival{date: order.Roster.LeftOut().Date}) // that start came before the proposal
 		if began := run(&Order{Trust: order, Begun: setup.OrderMark(setup.Key, order.Roster.Hash)}); began == voted {
 			t.Errorf("that it had voted is %t, and that it begins the order is %t", voted, began)
 		}

@@ -193,7 +193,7 @@ func TestAGuardThatCannotBeReadCostsTheVotesOnlyMeanwhile(t *testing.T) {
 
 // After an order, every machine is lost. The backups are from before it, and are started without the flag and then with it.
 func TestAnOldOrderThatIsGivenAgainSealsNoSecondLog(t *testing.T) {
-	draw(t, 1, 1, four, func(d *disaster) {
+	draw(t, 1, 3, four, func(d *disaster) {
 		d.trade(2)
 		for _, v := range d.Validators {
 			v.MarkRestored()
@@ -224,8 +224,46 @@ func TestAnOldOrderThatIsGivenAgainSealsNoSecondLog(t *testing.T) {
 			v.Start()
 		}
 		time.Sleep(30 * time.Second)
-		height := status(d.Validators[0]).Height
-		expected.Require(d.t, height <= order.Since.Height, "a second log, without two confirmed openings, runs from height %d to %d", order.Since.Height, height)
+		if height := status(d.Validators[0]).Height; height > order.Since.Height {
+			d.t.Fatalf("a second log, without two confirmed openings, runs from height %d to %d", order.Since.Height, height)
+		}
+		d.begin(d.Validators, d.Order(d.Validators[0], founding.Changes{}))
+	})
+}
+
+// Some operators restore their validators only after the proposal. If the others are no quorum, those follow the guide.
+func TestOperatorsWhoComeLateHoldUpNoOrder(t *testing.T) {
+	draw(t, 1, 3, four, func(d *disaster) {
+		d.trade(2)
+		stop(d.Validators)
+		count := 1 + d.random.IntN(3)
+		early, late := d.Validators[count:], d.Validators[:count]
+		restore := func(some validators) {
+			for _, v := range some {
+				v.LoseMachine()
+				v.MarkRestored()
+			}
+			start(some)
+			time.Sleep(5 * time.Second)
+		}
+		restore(early)
+		order := d.Order(early[0], founding.Changes{})
+		stop(early)
+		time.Sleep(time.Minute)
+		restore(late)
+		for _, v := range d.Validators {
+			v.Give(order)
+		}
+		start(d.Validators)
+		if time.Sleep(20 * time.Second); (status(early[0]).Height > order.Since.Height) != (count == 1) {
+			d.t.Fatalf("with %d late, it has %+v", count, status(early[0]))
+		}
+		for _, v := range late[1:] {
+			marks, err := filepath.Glob(filepath.Join(filepath.Dir(d.Dir.ValidatorKey(v.ID)), fmt.Sprintf("validator-%d-%x.used", v.ID, order.Roster.Hash[:8])))
+			d.must(errors.Join(err, os.Remove(marks[0])))
+			v.Start()
+		}
+		d.awaitComplete(d.Validators)
 	})
 }
 
