@@ -527,3 +527,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1264: members that left a view at once spoilt the first header after many faults](bug-1264-early-complaints-spoil-a-header.md)
 - [1265: the independent check refused a true answer after a key was replaced](bug-1265-the-judge-refused-a-true-answer.md)
 - [1266: a finished period's report named an earlier position than the gateway had given](bug-1266-a-finished-periods-position-went-back.md)
+- [1360: validators' clocks that drifted ahead together were never doubted](bug-1360-clocks-drifted-ahead-together.md)
+- [1361: a writer that a standby had replaced consented to a second log (partly open)](bug-1361-a-replaced-writer-consented.md)
+- [1362: an old restart order that was given again sealed a second log](bug-1362-an-old-order-was-begun-again.md)

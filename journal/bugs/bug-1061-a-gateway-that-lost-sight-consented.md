@@ -9,9 +9,8 @@ Or the main gateways died at that moment, their standbys took the payments, and 
 
 **Fix.** A standby has no sighting, even while it runs. If the writer is cut off and nobody takes over, its processor has been given no later receipt.
 
-**Still open.** A writer that died, or was cut off and replaced, has just the folder that it would have after a blackout. Only its standby knows better. Validators could wait for every gateway of a processor, but cannot know how many there are,
-and a list in the restored state would be the snapshot's own claim. It takes half of the processors to fail over within the minute before the snapshots.
+A writer that died, or was cut off and replaced, has just the folder that it would have after a blackout. [1361](bug-1361-a-replaced-writer-consented.md) mends that for standbys that ran beside it, and has what is still open.
 
-**Tests.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter`. `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` is expected to fail.
+**Tests.** `TestAFolderVouchesOnlyForWhatItWatchedAsTheWriter`.
 
 **Cost.** A processor whose writer is destroyed in a blackout is silent, although its standby survives. So is one whose standby wrote last and was stopped, for a minute: [1143](bug-1143-a-main-gateway-had-no-say.md).

@@ -13,7 +13,13 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Also considered.** Passing over every row that the results show as failed would block a file that had been tried on a test network. Repeating the old result in place of `withheld` would claim what the log may no longer say.
 
-**What remains.** The results are the only record, so `pay` cannot know of a rejection if they are gone. A second run that began before the disaster, and whose `--wait` outlasts it, has not withheld anything.
+**What remains.** The results are the only record, so `pay` cannot know of a rejection if they are gone.
+
+No fix can mend that. In one run a row was rejected, and the block, the gateway's folder and the results are gone. In another, the same file was written at the same time and never submitted.
+`pay`, the gateway and the validators hold the same bytes in both. The second must be paid, since the guide has every lost row sent again and nothing marks a file as new. So the first is paid too.
+
+**A run that outlasted the disaster** had read the results before the order, and withheld nothing. If earlier results exist, a run now asks for the log's position whenever it has had no result for 5 s, before it sends again.
+No order is made that quickly. It costs one call for each retry in a stall. `TestARunThatOutlastsADisasterPaysNoRowThatWasTurnedDown` fails without that.
 
 **Test.** `TestNoRowThatWasTurnedDownIsPaidAfterARestartOrder` draws outcomes and orders, between runs and within the first, for a CSV and a pain.001. It failed without the fix for 59 seeds of 60.
 

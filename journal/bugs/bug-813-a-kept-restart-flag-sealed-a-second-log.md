@@ -23,8 +23,4 @@ That start believes a missing mark only if the trail is there and nothing was do
 
 **Cost.** An operator who skips step 2, or replaces the program between steps 1 and 5 on a restored folder, must delete the mark that the log names.
 
-**What remains.** An operator who restores an old backup, starts it without the flag and then adds the old order does just what a late operator does. Only the gateways' seals stop that.
-
-**Expected to fail.** `TestAnOldOrderThatIsGivenAgainSealsNoSecondLog` shows the second log that such steps seal.
-
-**An idea that is not built.** Each restoration could draw a nonce, and an order name those of the validators that may begin it. A later restoration has another. But a quorum would have to be running as the order is proposed, where the guide lets operators come late, and the proposer would have to collect all their nonces.
+An old order that was added after a start without it still began again. [1362](bug-1362-an-old-order-was-begun-again.md) mends that with the second option above, so a late operator no longer begins an order unaided.

@@ -18,6 +18,9 @@ An old disk with an amendment that the order did not follow failed every audit t
 
 **What remains.** `--validator`, and an `--until` that has been reached, take the word of whoever answers, since after a disaster that may be one validator. If that one has missed an order which the anchor lacks too, its answers are exactly those of a true survivor.
 
+No fix can mend that. A validator is cut off at height H, and the rest are destroyed. In one run the operators wait for an export of its blocks, as the guide tells them to. In another they have made an order without it, on machines that the auditor does not reach.
+An order needs no word from that validator or that auditor, so both hold and hear the same in both runs. The first must export up to H, or payments that have receipts are lost. So the second does too.
+
 **Tests.** `TestWhatAnOrderGaveUpNeitherStopsNorMisleadsAnAudit` draws the lost blocks and amendments, the liars, the honest validators' silence, the anchor and the kind of audit. It failed without the fix, and so did `TestAFollowerGoesOnAfterAnOrderOrNamesIt` and `TestAnAuditOfAnOldDiskOrItsExportStopsAtTheOrder`.
 
 **Cost.** A follower that reaches no more than f validators reads only while their log moves. One whose clock is over 5 s wrong makes a survey every 5 s. Each block takes two more short locks.

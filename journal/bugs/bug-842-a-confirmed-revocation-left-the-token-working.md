@@ -17,6 +17,9 @@ The command revokes every token that the file shows to have had the name, also a
 
 **Cost.** One more map access for each call of a limited token. A gateway of 5151f1b8 does not obey the second ID.
 
-**What is left.** An ID that is mistyped beside `processor` is confirmed, since no gateway can know what was meant. So is a repeat in a file that has no trace of the later token. The command then prints the IDs that it revokes.
+**A slip of the hand.** An ID that was mistyped beside `processor` was confirmed. A gateway now refuses an unknown ID that has ten of its twelve digits, in order, in common with a token's in its file.
+That covers any two wrong, swapped or dropped digits. It reads the file's IDs once for each unknown one. `TestASlipInTheIDOfAKnownTokenIsRefused` draws the slips, and fails without it.
 
-**Expected to fail.** `TestARevocationOfAMistypedIDIsNotConfirmedWhileTheTokenPays` shows a mistyped ID that is confirmed while the token pays.
+**What no fix can mend.** In one run, an ID is that of a stolen token which was added to another gateway's file, and that gateway is cut off. In another, the same ID is wrong, and the other file has the token that was meant.
+`token add` tells nobody, so the gateway that is asked holds and hears the same in both. It must confirm the first, or a thief could keep paying by cutting off one gateway. So it confirms the second.
+The same goes for a repeat in a file that has no trace of the later token. The command then prints the IDs that it revokes. `TestARevocationOfAWrongIDIsNotConfirmedWhileTheTokenPays` is expected to fail.

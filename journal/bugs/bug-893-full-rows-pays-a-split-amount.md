@@ -14,6 +14,9 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **What remains.** A total cannot show a stray comma in a key or an account, such as `1:23,45` under `to,reference` in a short row. The flag still vouches for those, and `TestARowThatIsFalselyCalledFullPaysNoOtherAccount` is expected to fail.
 
+No fix can mend that. `7,950,0:1,1:23,45` is what a program writes for the account `1:23` and the reference `45`, and what a person writes who splits `1:2345` and leaves the reference out.
+The file, the flags and the total are the same bytes, and both accounts may exist. The manual of 5151f1b8 promises that the first is paid, so the second is. `TestAnAmbiguousKeyOrAccountIsRefusedWithCuresThatWork` gives that very input, and requires the payment.
+
 **Test.** `TestNoInsertedCommaChangesAPaidAmount` now also calls short rows full, with and without the total, where it gave the flag only to full rows. It failed without the fix. `TestAnAmbiguousRowIsRefusedWithCuresThatWork` and `TestAnAmbiguousKeyOrAccountIsRefusedWithCuresThatWork` give the total with the flag.
 
 **Cost.** A program whose files have numbers beside their amounts must add `--total`. Until then they are refused whole, with that advice.

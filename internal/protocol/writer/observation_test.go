@@ -247,3 +247,38 @@ func TestAWriterTellsTheTimeUnaskedOnlyToALogThatIsAhead(t *testing.T) {
 		}
 	}
 }
+
+// A validator that lies must not give a processor a standby that will never be heard, or it could hold the log after every blackout.
+func TestAWriterNamesOnlyTheStandbysThatRun(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	folders := []*keptIndex{{MemoryIndex: NewMemoryIndex(1)}, {MemoryIndex: NewMemoryIndex(1)}}
+	writer := w.start(withIndex(folders[0]))
+	writer.commit(pay(1, 1))
+	standby := w.start(withIndex(folders[1]))
+	w.start().reach(Standby) // it keeps nothing
+	w.run(3 * time.Second)
+	if named := folders[0].seen.Standbys; named != (wire.Standbys{folders[1].seen.Folder}) || named[0] == 0 {
+		t.Fatalf("it names %v, and the standby has %+v", named, folders[1].seen)
+	}
+	var last *wire.Forward
+	for _, e := range standby.sent {
+		if m, is := e.Message.(*wire.Forward); is {
+			last = m
+		}
+	}
+	standby.fatal = errors.New("destroyed")
+	for range 40 {
+		redated, renamed := *last, *last
+		redated.Number = uint64(w.State.Time())
+		renamed.Sender[0]++
+		for _, m := range []*wire.Forward{last, &redated, &renamed} {
+			writer.Receive(w.now, 2, m)
+		}
+		if w.run(400 * time.Millisecond); folders[0].seen.Standbys[1] != 0 {
+			t.Fatalf("it names %v", folders[0].seen.Standbys)
+		}
+	}
+	if named := folders[0].seen.Standbys; named != (wire.Standbys{}) {
+		t.Errorf("16 s after the standby's end, it names %v", named)
+	}
+}

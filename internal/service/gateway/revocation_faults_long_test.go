@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,11 +155,40 @@ func TestGatewaysInOneStallTakeLittleOfTheKeptRoom(t *testing.T) {
 	})
 }
 
-func TestARevocationOfAMistypedIDIsNotConfirmedWhileTheTokenPays(t *testing.T) {
+func TestASlipInTheIDOfAKnownTokenIsRefused(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		_, id, _ := n.grant(t, "shop", tokens.Pay)
+		g, random := n.ready(t, 0, gateway.Config{}), rand.New(rand.NewPCG(842, 0))
+		for range 60 {
+			typed := []byte(id.String())
+			for range 1 + random.IntN(2) {
+				at, digit := random.IntN(len(typed)-1), "0123456789abcdef"[random.IntN(16)]
+				switch random.IntN(3) {
+				case 0:
+					typed[at] = digit
+				case 1:
+					typed[at], typed[at+1] = typed[at+1], typed[at]
+				case 2:
+					typed = append(slices.Delete(typed, at, at+1), digit)
+				}
+			}
+			if slip, _ := ledger.ParseUser(string(typed)); slip != id {
+				if _, err := revokeStranger(t, g.Caller, slip, "1m"); err == nil || !strings.Contains(err.Error(), "nearly the same") {
+					t.Fatalf("%v, in place of %v, gives %v", slip, id, err)
+				}
+			}
+		}
+	})
+}
+
+// The ID is not even like the token's, as when it is copied from the wrong line.
+func TestARevocationOfAWrongIDIsNotConfirmedWhileTheTokenPays(t *testing.T) {
 	simulate(t, "", func(t *testing.T, n simulated) {
 		token, id, _ := n.grant(t, "shop", tokens.Pay)
 		g := n.ready(t, 0, gateway.Config{})
-		id[0] ^= 1
+		for i := range id {
+			id[i] ^= 0x5a
+		}
 		revoked, refusal := revokeStranger(t, g.Caller, id, "1m")
 		results, err := spendAt(t, g, token)
 		if err != nil && !isUnauthenticated(err) {

@@ -81,6 +81,7 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 		return err
 	}
 	r := &run{File: f, caller: c, patience: newPatience(c, wait), window: firstWindow, longestPause: wait}
+	r.watchForOrders()
 	if f.Imminent {
 		r.patience.notBefore = time.Now().Add(time.Minute)
 	}
@@ -116,10 +117,9 @@ func (f *File) doubtForgotten() (spans []span) {
 
 var errBehind = errors.New("the gateway is behind the log")
 
-// begin learns where the log stands, since a key's result does not say whether this run has logged it.
-func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) error {
-	var now api.Health
-	err := persist(ctx, c, wait, func() error {
+// catchUp asks where the log stands. The answer is not Current if the gateway cannot say.
+func catchUp(ctx context.Context, c *api.Caller, wait time.Duration) (now api.Health, err error) {
+	err = persist(ctx, c, wait, func() error {
 		err := c.Post(ctx, api.CatchUpPath+"?wait="+min(askFor, wait).String(), nil, &now)
 		if !isCode(err, api.NoSuchCall) {
 			now.Current = err == nil
@@ -133,6 +133,12 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 		}
 		return err
 	})
+	return now, err
+}
+
+// begin learns where the log stands, since a key's result does not say whether this run has logged it.
+func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) error {
+	now, err := catchUp(ctx, c, wait)
 	if err != nil || !now.Current {
 		return err
 	}
@@ -143,7 +149,7 @@ func (f *File) begin(ctx context.Context, c *api.Caller, wait time.Duration) err
 	if err := f.checkLimits(now.Limits); err != nil {
 		return err
 	}
-	return f.withhold(ctx, c, wait)
+	return f.withhold(ctx, c, wait, now.Position)
 }
 
 func isCode(err error, code api.Code) bool {

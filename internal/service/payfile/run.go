@@ -82,6 +82,7 @@ type run struct {
 	window   int // the most rows that may be under way, since they share one link
 	underWay int
 	welcome  bool // a gateway has answered for some row
+	orders   orderWatch
 
 	longestPause time.Duration // a longer Retry-After ends the run
 }
@@ -116,7 +117,13 @@ func (r *run) finish(ctx context.Context, wait time.Duration, answered func(*Row
 	}
 	for {
 		todo = slices.DeleteFunc(todo, func(p part) bool { return p.size() == 0 })
-		if failure == nil && len(todo) > 0 {
+		doubtful := r.orders.due()
+		if failure == nil && len(todo) > 0 && doubtful && requests == 0 {
+			api.Pause(ctx, nil, time.Until(todo[0].notBefore))
+			failure = r.checkForOrder(ctx)
+			continue
+		}
+		if failure == nil && len(todo) > 0 && !doubtful {
 			start, size := todo[0].start, min(todo[0].size(), r.batch, r.window)
 			if requests == 0 || r.welcome && requests < requestsAtOnce && r.underWay+size <= r.window {
 				send, count := r.request(start, start+size)
@@ -171,6 +178,7 @@ func (r *run) judge(ctx context.Context, a attempt) error {
 	if len(a.answered) > 0 {
 		r.answered.Add(int64(len(a.answered)))
 		r.patience.renew()
+		r.orders.hear()
 		r.welcome = true
 	}
 	fitting := scaled(max(a.among, r.underWay), a.took, askFor/2)

@@ -51,14 +51,14 @@ func (n namer) names(r *record) (byKey, byPayment rowName) {
 }
 
 // withhold marks the rows that earlier results show as turned down before the log's last restart order, and that the log lacks now.
-func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration) error {
-	if f.began == nil || *f.began < ledger.PositionStep {
+func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, position uint64) error {
+	if position < ledger.PositionStep {
 		return nil
 	}
 	names, err := resultFiles(f.Earlier)
 	refusals := map[rowName]record{}
 	for _, name := range names {
-		err = cmp.Or(err, readRefusals(name, *f.began, refusals))
+		err = cmp.Or(err, readRefusals(name, position, refusals))
 	}
 	if err != nil {
 		return fmt.Errorf("the log has been restarted, so earlier results must be read before anything is submitted: %w", err)
@@ -71,7 +71,7 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration) 
 
 	_ = readRecords(bytes.NewReader(f.Results()), func(r record) { // memory cannot fail
 		byKey, byPayment := rows.names(&r)
-		if refusal := cmp.Or(refusals[byKey], refusals[byPayment]); i >= 0 && refusal.status != "" {
+		if refusal := cmp.Or(refusals[byKey], refusals[byPayment]); i >= 0 && refusal.status != "" && !f.Rows[i].Final() {
 			doubted, why = append(doubted, i), append(why, refusal)
 		}
 		i++
@@ -87,6 +87,42 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration) 
 		}
 	}
 	return nil
+}
+
+// quickestOrder is less than any restart order stops the log for. Its proposal alone takes as long.
+const quickestOrder = 5 * time.Second
+
+// orderWatch lets a run that outlasts a disaster notice the order. It is zero if no earlier run has left results.
+type orderWatch struct {
+	position uint64
+	heardAt  time.Time // when the log was last known to have had no later order
+}
+
+func (r *run) watchForOrders() {
+	names, err := resultFiles(r.Earlier)
+	exists := func(name string) bool { _, err := os.Stat(name); return !errors.Is(err, fs.ErrNotExist) }
+	if r.began != nil && (err != nil || slices.ContainsFunc(names, exists)) {
+		r.orders = orderWatch{*r.began, time.Now()}
+	}
+}
+
+func (w *orderWatch) due() bool { return !w.heardAt.IsZero() && time.Since(w.heardAt) >= quickestOrder }
+
+func (w *orderWatch) hear() {
+	if !w.heardAt.IsZero() {
+		w.heardAt = time.Now()
+	}
+}
+
+// checkForOrder must come between requests.
+func (r *run) checkForOrder(ctx context.Context) error {
+	wait := max(r.patience.wait-time.Since(r.patience.since), min(r.patience.wait, quickestOrder))
+	now, err := catchUp(ctx, r.caller, wait)
+	if err == nil && now.Position/ledger.PositionStep > r.orders.position/ledger.PositionStep {
+		r.orders.position, err = now.Position, r.withhold(ctx, r.caller, r.patience.wait, now.Position)
+	}
+	r.orders.hear()
+	return err
 }
 
 // resultFiles returns the files that Save may have written for some names.

@@ -217,3 +217,48 @@ func TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown(t *testing.T) {
 		expected.Require(t, file.Rows[1].Posted(), "the row is %s", file.Rows[1].Status)
 	})
 }
+
+// outage is a gateway that goes down at its first request that submits rows, and comes back after an order.
+type outage struct {
+	*forgetful
+	lasts time.Duration
+	until time.Time
+}
+
+func (o *outage) RoundTrip(r *http.Request) (*http.Response, error) {
+	o.Lock()
+	if o.until.IsZero() && r.URL.Path != api.CatchUpPath {
+		o.until, o.position = time.Now().Add(o.lasts), 2*ledger.PositionStep
+		clear(o.log)
+	}
+	down := time.Now().Before(o.until)
+	o.Unlock()
+	if down {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return o.forgetful.RoundTrip(r)
+}
+
+func TestARunThatOutlastsADisasterPaysNoRowThatWasTurnedDown(t *testing.T) {
+	const rows = 30
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			g := &forgetful{Rand: rand.New(rand.NewPCG(seed, 807)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 1}
+			results, read := filepath.Join(t.TempDir(), "paid.csv"), []func(*testing.T, int) *payfile.File{table, routedPayroll}[seed%2]
+			var file *payfile.File
+			for _, gateway := range []http.RoundTripper{g, &outage{forgetful: g, lasts: time.Duration(6+g.IntN(600)) * time.Second}} {
+				file = read(t, rows)
+				file.Earlier = []string{results}
+				must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: gateway}}, time.Hour))
+				_, err := file.Save(results)
+				must(t, err)
+				g.run++
+			}
+			for i, row := range file.Rows {
+				if row.Posted() == g.told[i] || file.Answered() != rows {
+					t.Fatalf("seed %d: row %d ends as %+v, and %d are answered", seed, i, row, file.Answered())
+				}
+			}
+		})
+	}
+}

@@ -89,6 +89,9 @@ func (s *Service) readID(body io.Reader) (ledger.User, *api.Problem) {
 			"ask a gateway that does, or name the token's processor (--processor)", s.Processor).At("token_id")
 	case request.Processor != nil && *request.Processor != s.Processor:
 		return id, api.Problemf(api.InvalidParameter, "this gateway is processor %d's; ask one of processor %d", s.Processor, *request.Processor).At("processor")
+	case s.Tokens.Resembles(id):
+		return id, api.Problemf(api.InvalidParameter, "this gateway does not know that ID, but has a token whose ID is nearly the same; "+
+			"check it for a slip, or revoke the token by its name").At("token_id")
 	}
 	return id, nil
 }

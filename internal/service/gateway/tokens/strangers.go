@@ -37,3 +37,32 @@ func (s *Set) strangers() int {
 	}
 	return len(found)
 }
+
+// Resembles reports whether an ID that is not known is a slip of up to two digits away from a token's in the file. A true one is so
+// about once in ten billion times, for each token there.
+func (s *Set) Resembles(id ledger.User) bool {
+	if s.Knows(id) {
+		return false
+	}
+	for _, g := range s.last.Load().grants {
+		if typed := id.String(); inCommon(typed, g.ID().String()) >= len(typed)-2 {
+			return true
+		}
+	}
+	return false
+}
+
+// inCommon returns the length of the longest subsequence of both.
+func inCommon(a, b string) int {
+	row := make([]int, len(b)+1)
+	for i := range a {
+		diagonal := 0
+		for j := range b {
+			if a[i] == b[j] {
+				diagonal++
+			}
+			row[j+1], diagonal = max(diagonal, row[j], row[j+1]), row[j+1]
+		}
+	}
+	return row[len(b)]
+}

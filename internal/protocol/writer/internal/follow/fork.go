@@ -31,7 +31,7 @@ type Witness struct {
 	probes map[ledger.ValidatorID]*probe
 	showing
 	objecting
-	company
+	watching
 }
 
 // probe is a question for a validator's own last header.

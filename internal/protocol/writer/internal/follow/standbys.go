@@ -23,7 +23,7 @@ type standby struct {
 	time   int64
 }
 
-type company struct {
+type watching struct {
 	standbys []standby
 	recalled bool // those of the folder's last run
 }

@@ -52,14 +52,16 @@ func (w *Witness) OnGenerationEnded(ended, next uint64) {
 // word returns the header to name to a validator at some height.
 func (w *Witness) word(height uint64) *wire.Observation {
 	last, seen, newest, since := w.highest(), w.sighting(), w.head.newest, w.head.since
+	company := wire.Company{Generation: seen.Generation, Self: seen.Folder, Standbys: seen.Standbys}
 	switch order := newest.Order(); {
 	case last.Height > height+1:
 		word := &wire.Observation{Height: last.Height, Position: last.Position}
-		// A time makes it a sighting, for when the validator has caught up. It has no room to say who else must be heard.
-		if last.Height == seen.Height && seen.Standbys == (wire.Standbys{}) {
+		if last.Height == seen.Height { // a time makes it a sighting, for when the validator has caught up
 			word.Time = seen.Time
 		}
-		if w.seal != nil && w.place.Height == last.Height {
+		if word.Time != 0 && seen.Standbys != (wire.Standbys{}) { // its position shows too whether an order has given it up
+			word.SetCompany(company)
+		} else if w.seal != nil && w.place.Height == last.Height {
 			word.Roster = w.seal.Header.Roster
 		}
 		return word
@@ -69,6 +71,6 @@ func (w *Witness) word(height uint64) *wire.Observation {
 		return &wire.Observation{Height: order.Height, Position: order.Position, Time: seen.Time, Roster: newest.Hash}
 	}
 	word := &wire.Observation{Height: seen.Height, Time: seen.Time}
-	word.SetCompany(wire.Company{Generation: seen.Generation, Self: seen.Folder, Standbys: seen.Standbys})
+	word.SetCompany(company)
 	return word
 }

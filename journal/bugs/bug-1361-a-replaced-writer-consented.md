@@ -1,0 +1,32 @@
+# 1361: a writer that a standby had replaced consented to a second log (partly open)
+
+Date: 2027-01-10. Commit: 20c686d4. Status: current.
+
+**Found by** a model that tested the fix of 801. It was what remained of [1061](bug-1061-a-gateway-that-lost-sight-consented.md).
+
+**How it showed.** Half of the processors' writers died within a minute of snapshots of every validator, and their standbys took the payments. The validators were set back, the former writers were started first, and a second log was sealed.
+
+**Cause.** A writer's folder did not know that it had a standby. And validators took its word even when their own log showed that another client had taken over since.
+
+**Fix.** Each folder has an ID. A standby keeps telling the writer its own (`forward/beacon.go`), and the writer saves those with its sighting (`follow/standbys.go`). Its word names them and its generation (`wire/company.go`).
+A validator counts that word only if the generation is its log's last, and each of those folders has answered too (`rejoin/tally.go`). The list is the writer's, so the snapshot still chooses no witness.
+
+| Other option | Why not |
+|---|---|
+| Standbys log that they exist | Entries for ever, and the snapshot would choose the witnesses |
+| The writer withholds its word until it has heard its standbys | It works with earlier validators too. But whichever gateway comes first must wait for the next knock, up to 5 s in a full fleet |
+| Wait for a standby only for some minutes | Silence would be consent again |
+| Go on without standbys if two thirds of the writers consent | All writers failing together is the likeliest form of this fault |
+| A new version of the messages | The company fits in a field that such a word left empty, and 5151f1b8 passes over it. So no connection needs two encodings |
+
+**Cost.** After a blackout, a processor counts only once the standbys that ran in the log's last seconds are back on their own folders. If over half of the processors have lost such a folder, or moved it, operators must give the waiver.
+So must they if those writers died between sending a swap and seeing it. A standby sends two messages of about 60 bytes for each block, at most every 0.4 s, and it and the writer each ask an HSM for one more signature at their start. The seal's file has 52 more bytes in each slot.
+Gateways and validators of 5151f1b8 keep the old rule. Only four standbys are named.
+
+**Tests.** `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` was expected to fail, and passes. `TestAWritersWordCountsOnceItsStandbysAreHeard` draws the standbys and the times, and has an ordinary blackout first.
+`TestAWriterThatASpareReplacedDoesNotConsent` has the generation. All fail without the fix. `TestAWriterNamesOnlyTheStandbysThatRun` has a validator that forges and repeats beacons.
+
+**What no fix can mend.** In one run, the writer and every validator lose power together. In another, the writer dies as the snapshots are taken, a spare is first started after that and pays, and the validators are then set back. The spare and the other half of the processors stay away.
+No disk that comes back was written after the spare began, so all who speak hold and hear the same in both runs. The first must resume without operators, so the second does. The case `after them` is expected to fail.
+
+**Not mended.** A standby on a clone of the writer's whole volume has the writer's ID and generation. No attempt was made at that.
