@@ -40,7 +40,7 @@ func (c *amendProposeCommand) order(ctx context.Context, flags rosterFlags) (*le
 	case <-time.After(hearGateways):
 	}
 	roster, plan, err := flags.lastKept(ctx)
-	order.Last, order.LostKeys, order.OldClients = plan.LastSeal, plan.LostKeys, plan.OldClients
+	order.Last, order.LostKeys, order.LostMemoKeys, order.OldClients = plan.LastSeal, plan.LostKeys, plan.LostMemoKeys, plan.OldClients
 	return roster, order, err
 }
 

@@ -43,10 +43,15 @@ On real processes the keys came up to a second after the validators were level, 
 |---|---|
 | Suspend each processor that has not confirmed its key, as a model that reviewed the design proposed | Worked through, and not built. A signature confirms nothing, since the thief has that very key. So it takes a person's word for each processor, and every order that follows the guide of 5151f1b8 would suspend them all |
 | Install the later key | A client keeps its seal, but not the path from that to its key. Anyone with a lost receipt could name a key of their own |
-| Have every gateway report how many keys it saw replaced | Not built. It would show a rotation whose own gateways are all gone, but not whose, and needs a new version of the messages |
+| Have every gateway report how many keys it saw replaced | It would not show whose. The changes of memo keys do, and are now told: see below |
 
 **Cost.** Whoever has a lost seal can have a proposal suspend any processor. Approvers see that, and `--reinstate` undoes it.
 
-**Still open.** If no gateway that saw the rotation is heard before the proposal, nothing shows it. The thief then does just what the guide has a gateway do that has lost its folder, so only a person can tell them apart.
+**Others saw it too.** A rotation replaces the memo key, which every client learns. So a client that shows a lost seal now adds those changes, and the proposal suspends a processor whose own gateways are all away.
+`TestAnotherProcessorsGatewayTellsOfALostRotation` draws who rotates, before and after the snapshots, and fails without that. Any processor can so have a proposal suspend others, now even without a lost seal.
+A client keeps that list only in memory, so one that has been restarted cannot tell. Saving it was not tried.
+
+**What no fix can mend.** In one run a processor never rotated, and has lost its gateways' folders. In another it rotated in the lost blocks, nobody who saw that is heard, and a thief has the former key.
+Either then starts on an empty folder with that key, and validators and operators hold and hear the same. The guide promises that the first can pay, so the second can. Only a word from outside the system differs, and the guide has operators ask for it.
 
 **Tests.** `TestAnOrderSuspendsTheProcessorsWhoseRotationsAreLost` runs real programs, and `TestOnlyKeysBeyondTheLogCountAsLost` draws its rotations. One case of `TestAKeyThatTheLostBlocksReplacedCannotSpendAfterAnOrder` is expected to fail.

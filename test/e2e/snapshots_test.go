@@ -362,3 +362,41 @@ func TestAWritersWordCountsOnceItsStandbysAreHeard(t *testing.T) {
 		})
 	}
 }
+
+// Only the last processor's gateway outlasts the disaster. Each other rotates before the backups, after them, or never.
+func TestAnotherProcessorsGatewayTellsOfALostRotation(t *testing.T) {
+	for seed := range uint64(2) {
+		memfleet.Test(t, "--committees=1 --committee-size=4 --processors=4 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+			d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(seed, 545))}
+			for p := range 4 {
+				d.mains = append(d.mains, f.Gateway(ledger.ProcessorID(p), gateway.Config{}))
+				d.mustPay("at first", p)
+			}
+			rotate := func(p int) {
+				if err := d.mains[p].Caller.Post(t.Context(), "/v1/rotations?wait=1m", api.Rotation{Key: client.NewKey()}, new(any)); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(3 * time.Second)
+			}
+			order := d.random.Perm(3)
+			rotate(order[0])
+			var snapshots []func()
+			for _, v := range f.Validators {
+				snapshots = append(snapshots, v.Snapshot())
+			}
+			rotate(order[1])
+			for _, g := range d.mains[:3] {
+				g.Kill()
+			}
+			for _, restore := range snapshots {
+				restore()
+			}
+			roster := f.RestartLog().Roster
+			for p := range 4 {
+				if suspended := roster.Suspended(ledger.ProcessorID(p)); suspended != (p == order[1]) {
+					t.Errorf("processor %d rotated in the lost blocks, and that the order suspends %d is %t", order[1], p, suspended)
+				}
+			}
+		})
+	}
+}

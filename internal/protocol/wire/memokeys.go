@@ -36,3 +36,6 @@ func (m *MemoKeys) Code(c *canon.Codec) {
 	canon.U64(c, &m.Request)
 	m.Changes.Code(c)
 }
+
+// MostToldChanges bounds a MemoKeys that a client sends unasked, to a validator that lacks its last seal.
+const MostToldChanges = 256

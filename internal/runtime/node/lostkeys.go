@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,6 +16,8 @@ import (
 type lostKeys struct {
 	mu   sync.Mutex
 	said map[ledger.ProcessorID]lostKey
+	// told has the last changes of memo keys that each processor has seen. A rotation makes one, so others can tell of it too.
+	told map[ledger.ProcessorID]ledger.MemoChanges
 }
 
 type lostKey struct {
@@ -57,6 +60,39 @@ func (l *lostKeys) beyond(h *head) map[ledger.ProcessorID]keys.Public {
 	for p, k := range l.said {
 		if k.isNews(h, p) {
 			lost[p] = k.key
+		}
+	}
+	return lost
+}
+
+func (n *node) hearMemoKeys(from wire.Peer, m *wire.MemoKeys) {
+	if s := n.status.Load(); s == nil || s.Current || len(m.Changes) > wire.MostToldChanges {
+		return
+	}
+	l := &n.lostKeys
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.told == nil {
+		l.told = map[ledger.ProcessorID]ledger.MemoChanges{}
+	}
+	l.told[ledger.ProcessorID(from.ID)] = m.Changes
+}
+
+// memoKeysBeyond returns the last memo keys that processors are said to have been given, and that a log lacks.
+func (l *lostKeys) memoKeysBeyond(h *head) map[ledger.ProcessorID][]keys.MemoPublic {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lost, passed := map[ledger.ProcessorID][]keys.MemoPublic{}, map[ledger.MemoChange]bool{}
+	for _, change := range h.books.MemoChanges {
+		passed[change] = true
+	}
+	for _, teller := range slices.Sorted(maps.Keys(l.told)) {
+		replaced := map[ledger.ProcessorID]bool{}
+		for _, change := range slices.Backward(l.told[teller]) {
+			if p := change.Processor; !replaced[p] && !passed[change] {
+				lost[p], passed[change] = append(lost[p], change.Key), true
+			}
+			replaced[change.Processor] = true
 		}
 	}
 	return lost

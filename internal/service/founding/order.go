@@ -24,6 +24,8 @@ type Restart struct {
 	Approvers []string
 	// LostKeys has the keys that processors' gateways say they were given after that header.
 	LostKeys map[ledger.ProcessorID]keys.Public
+	// LostMemoKeys has the memo keys that any gateway says processors were given after it.
+	LostMemoKeys map[ledger.ProcessorID][]keys.MemoPublic
 	// OldClients has the processors whose gateways are too old to say that.
 	OldClients []ledger.ProcessorID
 }
@@ -56,12 +58,29 @@ func (c *Changes) Unconfirmed(roster *ledger.Roster) (unconfirmed []ledger.Proce
 	if c.Restart == nil {
 		return nil
 	}
-	for _, p := range slices.Sorted(maps.Keys(c.Restart.LostKeys)) {
-		if c.leavesKey(roster, p) && roster.Party(p).Key != c.Restart.LostKeys[p] {
+	for p, key := range c.Restart.LostKeys {
+		if c.leavesKey(roster, p) && roster.Party(p).Key != key {
 			unconfirmed = append(unconfirmed, p)
 		}
 	}
-	return unconfirmed
+	for p, memoKeys := range c.Restart.LostMemoKeys {
+		if c.leavesKey(roster, p) && slices.ContainsFunc(memoKeys, func(key keys.MemoPublic) bool { return !amendmentGave(roster, p, key) }) {
+			unconfirmed = append(unconfirmed, p)
+		}
+	}
+	slices.Sort(unconfirmed)
+	return slices.Compact(unconfirmed)
+}
+
+func amendmentGave(roster *ledger.Roster, p ledger.ProcessorID, key keys.MemoPublic) bool {
+	for _, a := range roster.Amendments {
+		for _, k := range a.ProcessorKeys {
+			if k.Processor == p && k.MemoKey == key {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mostLeftOut is how many accounts an order leaves out unasked, in all books together. Those take 256 MiB of every validator's memory.
