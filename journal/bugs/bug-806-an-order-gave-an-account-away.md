@@ -23,4 +23,8 @@ A repeated payment gets `account_closed`, and the processor can reopen the numbe
 
 **Still open.** An order that knows nothing of an earlier one closes the same numbers, and then gives out those that the lost log did. The same goes for a processor's own number, if nobody knows the amendment that added it.
 
+No fix can mend that. In one run a disaster takes a few quiet blocks. In another, an order was made on the same backups, amendments raised the quotas and added processors, every number that a book or a roster can have was given out, and all trace of that is lost.
+The proposer and the validators hold the same in both. After the first they must give out some number, or nobody could ever join or open an account. In the second, that number had an owner.
+Gaps that grow with the date would only make it less likely, at 120 MiB of every validator's memory for each step.
+
 **Expected to fail.** `TestAnOrderThatForgetsAnEarlierOneGivesNoAccountAway` shows an order that gives out the number which the log of an unknown order did.

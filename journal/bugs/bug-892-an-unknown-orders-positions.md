@@ -13,4 +13,5 @@ The seconds count from the kept log's own last order, so that gaps do not add up
 
 **Cost.** Positions after an order are larger: about 6 × 10^13 for each year since 2027.
 
-**Still open.** Two lost orders in a row, within days of the next, can still be ahead of it. See also [806](bug-806-an-order-gave-an-account-away.md).
+**Still open.** Two lost orders in a row, within days of the next, can still be ahead of it. No fix can mend that while the manual's two promises hold: each order leaves out 10^12 positions, and there is no other gap.
+An order that knows of no lost one begins at some position P. In another run, which its proposer cannot tell from that, enough lost orders came first for their last log to begin beyond P. The new log has no gaps, so it comes to those positions in time. See also [806](bug-806-an-order-gave-an-account-away.md).

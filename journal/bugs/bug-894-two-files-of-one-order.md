@@ -12,7 +12,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 | Other option | Why not |
 |---|---|
-| Leave the approvals out of an order's hash | Traced through the code, and not built. Their bytes are also in each checkpoint's manifest and in a coded volume, on which all validators must agree. Leaving them out there too would let a liar pass on false approvals under a true hash |
+| Leave the approvals out of an order's hash | Built, as [a patch](../twins-of-an-order.patch). With half of four validators on each twin, the log went on for 9 blocks and stopped; with one order it had 39 by then. A wiped validator did not rejoin. The likely cause, which was not isolated: their bytes are also in each checkpoint's manifest and in a coded volume, on which all validators must agree. Leaving them out there too would let a liar pass on false approvals under a true hash |
 | Name the first threshold of operators by default | After a disaster some are missing, and the steps of 5151f1b8 take any threshold |
 | Put the names into the signed terms | It changes the protocol, and still lets one operator make twins by signing twice |
 | Have validators move to the twin with the lower hash | One that has voted cannot, and gateways' anchors would still differ |
