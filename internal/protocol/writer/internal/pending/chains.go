@@ -146,7 +146,7 @@ func (s *Set) deduplicateChain(chain []ledger.Entry, waiters []Waiter) {
 			s.queue.add(&chain[i], waiters[i])
 		case records[i].Position != 0 && records[i].Key == key:
 			s.Answer(&records[i])
-		case !pending || first != waiters[i]:
+		case !pending || !first.is(waiters[i]):
 		case records[i].Position != 0:
 			s.tell(first, &records[i])
 			s.settle(key)

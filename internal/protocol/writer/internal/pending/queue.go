@@ -12,6 +12,7 @@ const usualReturns = ledger.MaxChain / 4
 
 // Waiter is one submitted entry that has not been answered.
 type Waiter struct {
+	_        [0]func() // so that only is can compare two
 	request  uint64
 	index    int32
 	contents env.Contents
@@ -21,8 +22,7 @@ type Waiter struct {
 
 // is reports whether two wait for the same entry of one request. Only a queue's copy knows whether that is a return.
 func (w Waiter) is(other Waiter) bool {
-	w.returns = other.returns
-	return w == other
+	return w.request == other.request && w.index == other.index && w.contents == other.contents && w.chained == other.chained
 }
 
 func (w Waiter) answer(result env.Result) env.Answer {
