@@ -15,10 +15,12 @@ const freeBytes = 64 << 10
 // would let peers that stall in mid-frame shut everyone out, so instead the dearest frame loses its
 // connection. Its sender is not shunned, since others may have filled the budget.
 type budget struct {
-	limit int
+	limit  int
+	within *budget // if not nil, that must make room for all that this one uses
 
 	mu     sync.Mutex
 	used   int
+	lent   int // to the one that is within it
 	claims []*claim
 }
 
@@ -50,11 +52,22 @@ func (b *budget) take(c *claim, from *conn, size int) {
 		return // evicted: the next read fails
 	}
 	b.used, c.size = b.used+size-c.size, size
-	for b.used > b.limit {
+	b.settle()
+}
+
+// settle evicts the dearest frames until the rest fit.
+func (b *budget) settle() {
+	for b.used+b.lent > b.limit && len(b.claims) > 0 {
 		now := time.Now()
 		dearest := slices.MaxFunc(b.claims, func(x, y *claim) int { return cmp.Compare(x.cost(now), y.cost(now)) })
 		b.remove(dearest)
 		go dearest.conn.close() // closing waits for calls in progress
+	}
+	if outer := b.within; outer != nil {
+		outer.mu.Lock()
+		defer outer.mu.Unlock()
+		outer.lent = b.used
+		outer.settle()
 	}
 }
 
@@ -62,7 +75,7 @@ func (b *budget) take(c *claim, from *conn, size int) {
 func (b *budget) roomy(size int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.used+size <= b.limit/4
+	return b.used+size <= (b.limit-b.lent)/4
 }
 
 func (b *budget) release(c *claim) {
@@ -72,6 +85,7 @@ func (b *budget) release(c *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.remove(c)
+	b.settle()
 }
 
 func (b *budget) remove(c *claim) {

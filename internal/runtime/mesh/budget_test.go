@@ -2,11 +2,11 @@ package mesh
 
 import (
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -59,7 +59,70 @@ func TestAnHonestFrameOutlastsLiarsThatOverflowItsBudget(t *testing.T) {
 	}
 }
 
-func TestFullQueuesFitInAValidatorsMargin(t *testing.T) {
-	most := arrivingBytes + arrivingAnswers*bulkLimit(ledger.DefaultParams(32, 30, 50*time.Millisecond, time.Minute)) + crowded
-	expected.Require(t, most <= 560<<20, "those of the mesh alone may take %d MiB", most>>20)
+func TestAnswersAndOtherFramesShareOneBound(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	m.asked.limit = 4 * firstAllocation
+	used := func() int {
+		m.budget.mu.Lock()
+		defer m.budget.mu.Unlock()
+		m.asked.mu.Lock()
+		defer m.asked.mu.Unlock()
+		return m.budget.used + m.asked.used
+	}
+	for id := ledger.ValidatorID(1); id <= 6; id++ {
+		begun := [][]byte{lengths(4<<20, 0), lengths(bulkBit|1<<20, 32<<20, 0)}[id%2]
+		_, err := f.askedPeer(m, heard, id).tls.Write(begun)
+		must(t, err)
+	}
+	eventually(t, "two of six are dropped", func() bool { return m.Stats().Connections[wire.Validator] == 4 && used() == m.asked.limit })
+}
+
+// Validators 2 to 7 are sent frames of their own, and read none.
+func TestPeersThatStopReadingShareOneBound(t *testing.T) {
+	f := newFixture(t)
+	m, heard := f.start(0)
+	_, honest := f.start(1)
+	m.backlog.limit = 5 << 20
+	for id := ledger.ValidatorID(2); id <= 7; id++ {
+		f.raw(f.Identities[id])
+		heard.awaitLink(wire.ToValidator(id), true)
+	}
+	for n := range uint64(200) {
+		m.Send(to(ledger.ValidatorID(2+rand.IntN(6)), large(n)))
+		held := 0
+		for _, l := range m.allLinks() {
+			l.mu.Lock()
+			if held += l.queue.bytes; l.conn != nil {
+				for _, item := range l.conn.sending {
+					held += len(item.frame)
+				}
+			}
+			l.mu.Unlock()
+		}
+		if held > int(m.backlog.limit) {
+			t.Fatalf("%d bytes wait", held)
+		}
+		if n%10 == 0 {
+			m.Send(to(1, large(n)))
+			honest.next()
+			eventually(t, "it has been written", func() bool { return m.linkTo(wire.ToValidator(1)).waitingSince().IsZero() })
+		}
+	}
+}
+
+func TestAFrameThatManyQueuesShareCountsOnce(t *testing.T) {
+	f := newFixture(t)
+	m, _ := f.start(0)
+	m.backlog.limit = 2 << 20
+	var envelopes []wire.Envelope
+	for id, frame := ledger.ValidatorID(1), large(1); id <= 7; id++ {
+		envelopes = append(envelopes, to(id, frame))
+	}
+	m.Send(envelopes...)
+	for id := ledger.ValidatorID(1); id <= 7; id++ {
+		_, heard := f.start(id)
+		heard.next()
+	}
+	eventually(t, "nothing waits", func() bool { return m.backlog.bytes.Load() == 0 })
 }

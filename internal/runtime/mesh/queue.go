@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -31,11 +32,15 @@ type queued struct {
 	aside   bool         // it is not worth a connection of its own
 	// history is the amendments that it has been abridged of. They are shared, and count for nothing.
 	history []*ledger.Amendment
+	holders *atomic.Int32 // see backlog; nil for a small frame
 }
 
 func newQueued(m wire.Message, now time.Time) queued {
 	short, history := abridge(m)
 	q := queued{frame: encode(short), at: now, history: history}
+	if len(q.frame) > sharedBytes {
+		q.holders = new(atomic.Int32)
+	}
 	if wire.Fetches(m) {
 		q.fetch = m
 	}
@@ -67,6 +72,7 @@ func (q *queue) push(h *hub, item queued, limit int) {
 		q.control = append(q.control, item)
 	}
 	q.account(h, item.size())
+	h.backlog.count(&item, 1)
 	for q.bytes > limit && q.len() > 1 {
 		q.drop(h, q.oldest())
 	}
@@ -75,6 +81,7 @@ func (q *queue) push(h *hub, item queued, limit int) {
 func (q *queue) pushFirst(h *hub, item queued) {
 	q.control = slices.Insert(q.control, 0, item)
 	q.account(h, item.size())
+	h.backlog.count(&item, 1)
 }
 
 func (q *queue) expire(h *hub, now time.Time) {
@@ -91,7 +98,9 @@ func (q *queue) thin(h *hub, now time.Time) {
 }
 
 func (q *queue) drop(h *hub, class *[]queued) {
-	h.news.tellDropped(q.peer, q.pop(h, class).fetch)
+	item := q.pop(h, class)
+	h.backlog.count(&item, -1)
+	h.news.tellDropped(q.peer, item.fetch)
 	h.meter.dropped.Add(1)
 }
 
@@ -130,6 +139,7 @@ func (q *queue) takeWithin(h *hub, taken []queued, room int) []queued {
 	return taken
 }
 
+// pop leaves the frame in the backlog.
 func (q *queue) pop(h *hub, class *[]queued) queued {
 	items := *class
 	item := items[0]

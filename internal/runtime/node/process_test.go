@@ -9,10 +9,12 @@ import (
 	"runtime/debug"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/mesh"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -74,4 +76,12 @@ func TestTheDefaultMemoryLimitStaysAboveWhatIsLive(t *testing.T) {
 		t.Errorf("with %d MiB live, the limit is %d MiB", len(live)>>20, limit>>20)
 	}
 	runtime.KeepAlive(live)
+}
+
+func TestFullQueuesFitInAValidatorsMargin(t *testing.T) {
+	const inboxes, early, tables = 3, 32 << 20, 63 << 20 // the loop's and two keepers'; messages that came too soon; see package regulars
+	most := mesh.Memory(ledger.DefaultParams(32, 30, 50*time.Millisecond, time.Minute)) + inboxes*crowdedBytes + early + tables + minGarbage
+	if most > margin {
+		t.Errorf("they may take %d MiB", most>>20)
+	}
 }
