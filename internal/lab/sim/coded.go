@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -30,6 +32,8 @@ type coding struct {
 
 	volumes []*shares.Volume
 	everPut []map[*machine]bool
+	// everWide has the shards of each volume that each honest validator has had at once, if it has had extra ones. Each is a bit.
+	everWide map[uint64]map[*machine]uint
 }
 
 func codable(random *rand.Rand) Shape {
@@ -44,7 +48,7 @@ func codable(random *rand.Rand) Shape {
 func codedHistory(w *world) {
 	c := &coding{
 		w: w, keep: pick(w.random, ms, 3*time.Second), hoarders: map[*machine]bool{}, stalled: map[*machine]bool{},
-		lacking: map[*machine]uint64{}, roll: map[*machine]library.Presence{},
+		lacking: map[*machine]uint64{}, roll: map[*machine]library.Presence{}, everWide: map[uint64]map[*machine]uint{},
 	}
 	c.Code, _ = shares.CodeOf(w.founding.Genesis)
 	if w.coding = c; w.founding.Protocol < ledger.Protocol4 {
@@ -75,6 +79,19 @@ func codedHistory(w *world) {
 	w.every(beat, func() bool { c.check(); return true })
 }
 
+// codedSilence also has up to a third of the fleet, all honest, claim nothing for most of the storm.
+func codedSilence(w *world) {
+	codedHistory(w)
+	c := w.coding
+	honest := slices.DeleteFunc(shuffled(w.random, w.machines), func(m *machine) bool { return c.hoarders[m] })
+	w.after(w.between(0, 6*time.Second), func() {
+		for _, m := range honest[:faults(w.smallest)-w.random.IntN(3)] {
+			c.stalled[m] = true
+		}
+		w.after(w.between(20*time.Second, 32*time.Second), func() { clear(c.stalled) })
+	})
+}
+
 func (c *coding) hoard(m *machine) {
 	c.hoarders[m] = true
 	way := c.w.random.IntN(3)
@@ -95,14 +112,17 @@ func (c *coding) hoard(m *machine) {
 func (c *coding) overclaim(by *machine, truth *wire.Claims) wire.Message {
 	lie := &wire.Claims{Request: truth.Request}
 	best := slices.MaxFunc(truth.Claims, func(a, b wire.Claim) int { return int(a.Volumes) - int(b.Volumes) })
-	forges := c.w.chance(0.2)
+	forges, topic := c.w.chance(0.2), shares.FleetOf(by.view().Books.Roster)
+	if !c.w.byID[best.Validator].config.Identity.Public().Verify(best.Message(topic), best.Signature) {
+		topic = shares.ExtrasTopic(topic)
+	}
 	for _, m := range c.w.machines {
 		claim, signer := best, m
 		if claim.Validator, claim.From, claim.Safe, claim.Whole = m.id, 1, 1<<50, true; !c.hoarders[m] {
 			signer = by
 		}
 		if c.hoarders[m] || forges {
-			claim.Signature = signer.config.Identity.Sign(claim.Message(shares.FleetOf(by.view().Books.Roster)))
+			claim.Signature = signer.config.Identity.Sign(claim.Message(topic))
 			lie.Claims = append(lie.Claims, claim)
 		}
 	}
@@ -162,7 +182,14 @@ func (c *coding) rot(w *world) func() {
 				delete(m.disk.shares, number)
 			}
 		}
-		m.disk.safe = pick(w.random, 0, m.disk.safe)
+		for _, number := range slices.Sorted(maps.Keys(m.disk.extras)) {
+			if extras := m.disk.extras[number]; w.chance(0.3) {
+				m.disk.extras[number] = append([]shares.Share{{Index: extras[0].Index}}, extras[1:]...)
+			}
+		}
+		if m.disk.safe = pick(w.random, 0, m.disk.safe); m.disk.safe == 0 {
+			m.disk.widened = 0
+		}
 	})
 }
 
@@ -266,6 +293,41 @@ func (c *coding) sawPut(m *machine, v *shares.Volume, share shares.Share) {
 	}
 }
 
+func (c *coding) sawExtras(m *machine, volume uint64) {
+	if c.w.result.Events["extra shards"]++; c.everWide[volume] == nil {
+		c.everWide[volume] = map[*machine]uint{}
+	}
+	if !c.hoarders[m] {
+		c.everWide[volume][m] = c.trueShards(m, c.volumes[volume])
+	}
+}
+
+// trueShards returns a bit for each that a disk has of a volume.
+func (c *coding) trueShards(m *machine, v *shares.Volume) (set uint) {
+	for _, share := range append(slices.Clip(m.disk.extras[v.Number]), m.disk.shares[v.Number]) {
+		if shares.HashShard(share.Data) == v.Hashes[share.Index] {
+			set |= 1 << share.Index
+		}
+	}
+	return set
+}
+
+// outlastsAQuarter reports whether the honest that have stored extra shards could decode a volume without any quarter of the fleet.
+func (c *coding) outlastsAQuarter(roster *ledger.Roster, volume uint64) bool {
+	for few := range uint(1) << c.Shards {
+		others := 0
+		for m, set := range c.everWide[volume] {
+			if roster.Has(m.id) && set&^few != 0 {
+				others++
+			}
+		}
+		if bits.OnesCount(few) < c.Needed && others <= len(roster.Fleet)/4 {
+			return false
+		}
+	}
+	return true
+}
+
 // sawDrop requires that the honest alone have stored enough shares to lose a quarter of the fleet as well.
 func (c *coding) sawDrop(m *machine, span catchup.Span) {
 	books := m.view().Books
@@ -277,7 +339,10 @@ func (c *coding) sawDrop(m *machine, span catchup.Span) {
 			}
 			holders := len(slices.DeleteFunc(slices.Clone(roster.Fleet), func(id ledger.ValidatorID) bool { return !c.everPut[i][c.w.byID[id]] }))
 			if holders-len(roster.Fleet)/4 <= (c.Needed-1)*(len(roster.Fleet)/c.Shards) {
-				c.w.fail("%s drops block %d, of which only %d honest validators of %d have stored a share", m.name, height, holders, len(roster.Fleet))
+				if !c.outlastsAQuarter(roster, uint64(i)) {
+					c.w.fail("%s drops block %d, of which only %d honest validators of %d have stored a share", m.name, height, holders, len(roster.Fleet))
+				}
+				c.w.result.Events["drop on extra shards"]++
 			}
 			height = c.volumes[i].Last + 1
 		}
@@ -306,15 +371,15 @@ func (c *coding) check() {
 		}
 	}
 	for _, v := range c.volumes {
-		shards := map[uint16]bool{}
+		var shards uint
 		for _, m := range honest {
-			if share := m.disk.shares[v.Number]; len(shards) < c.Needed && !shards[share.Index] && shares.HashShard(share.Data) == v.Hashes[share.Index] {
-				shards[share.Index] = true
+			if bits.OnesCount(shards) < c.Needed {
+				shards |= c.trueShards(m, v)
 			}
 		}
-		for height := v.First(); height <= v.Last && len(shards) < c.Needed; height++ {
+		for height := v.First(); height <= v.Last && bits.OnesCount(shards) < c.Needed; height++ {
 			if !slices.ContainsFunc(honest, func(m *machine) bool { return m.disk.blocks[height] != nil }) {
-				c.w.fail("block %d is lost: the honest have %d shards of volume %d, and no whole copy", height, len(shards), v.Number)
+				c.w.fail("block %d is lost: the honest have %d shards of volume %d, and no whole copy", height, bits.OnesCount(shards), v.Number)
 			}
 		}
 	}
@@ -333,7 +398,7 @@ func (c *coding) finish(height uint64) {
 				return m.name + " is down"
 			}
 			status := m.core.Status()
-			if !status.Complete || m != c.whole && status.Coded.Dropped < height || m == c.whole && m.disk.Holes() != nil {
+			if !status.Complete || len(m.disk.extras) > 0 || m != c.whole && status.Coded.Dropped < height || m == c.whole && m.disk.Holes() != nil {
 				return fmt.Sprintf("%s has %+v, and lacks %d blocks", m.name, status.Coded, status.MissingBlocks)
 			}
 		}

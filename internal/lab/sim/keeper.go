@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -17,14 +18,15 @@ import (
 
 // shelf is the part of a disk that has coded history. Its writes are durable at once.
 type shelf struct {
-	volumes map[uint64]*shares.Volume
-	shares  map[uint64]shares.Share
-	safe    uint64
-	dropped map[uint64]bool // heights, until they are fetched again
+	volumes       map[uint64]*shares.Volume
+	shares        map[uint64]shares.Share
+	extras        map[uint64][]shares.Share
+	safe, widened uint64
+	dropped       map[uint64]bool // heights, until they are fetched again
 }
 
 func newShelf() *shelf {
-	return &shelf{volumes: map[uint64]*shares.Volume{}, shares: map[uint64]shares.Share{}, dropped: map[uint64]bool{}}
+	return &shelf{volumes: map[uint64]*shares.Volume{}, shares: map[uint64]shares.Share{}, extras: map[uint64][]shares.Share{}, dropped: map[uint64]bool{}}
 }
 
 func (s *shelf) Volumes() (count uint64) {
@@ -38,6 +40,17 @@ func (s *shelf) Volume(number uint64) (*shares.Volume, error) { return held(s.vo
 func (s *shelf) Share(v *shares.Volume) (shares.Share, error) { return held(s.shares, v.Number) }
 func (s *shelf) Safe() uint64                                 { return s.safe }
 func (s *shelf) SetSafe(height uint64) error                  { s.safe = height; return nil }
+func (s *shelf) Extras(volume uint64) ([]shares.Share, error) { return held(s.extras, volume) }
+func (s *shelf) DeleteExtras(volume uint64) error             { delete(s.extras, volume); return nil }
+func (s *shelf) Widened() uint64                              { return s.widened }
+func (s *shelf) SetWidened(height uint64) error               { s.widened = height; return nil }
+
+func (s *shelf) OldestExtras() (uint64, bool) {
+	if len(s.extras) == 0 {
+		return 0, false
+	}
+	return slices.Min(slices.Collect(maps.Keys(s.extras))), true
+}
 
 // keepersDisk shows the referee what is put and dropped.
 type keepersDisk struct {
@@ -48,6 +61,12 @@ type keepersDisk struct {
 func (d keepersDisk) PutVolume(v *shares.Volume, share shares.Share) error {
 	d.volumes[v.Number], d.shares[v.Number] = v, share
 	d.m.w.coding.sawPut(d.m, v, share)
+	return nil
+}
+
+func (d keepersDisk) PutExtras(volume uint64, extras []shares.Share) error {
+	d.extras[volume] = extras
+	d.m.w.coding.sawExtras(d.m, volume)
 	return nil
 }
 

@@ -74,6 +74,11 @@ func TestMoreScenariosAreReproduced(t *testing.T) {
 	requireReproduced(t, "disks", "amendments", "duel", "twins", "forkers", "captured", "shards", "withheld", "cartel")
 }
 
+func TestCodedHistoryIsDroppedSafelyWhileAThirdIsSilent(t *testing.T) {
+	t.Parallel()
+	requireReached(t, sweep(t, 8, only(t, "coded-silence")), "extra shards", "drop on extra shards", "shares wiped", "fault: rot")
+}
+
 func TestCodedHistoryOutlivesEveryFaultAtOnce(t *testing.T) {
 	t.Parallel()
 	requireReached(t, sweep(t, 12, only(t, "coded-history")), "drop in the storm", "false vouchers", "coded by others", "shares wiped", "volumes_adopted", "fault: rot",

@@ -40,6 +40,7 @@ var Scenarios = []Scenario{
 	{"switch", 0, outdated(shortEpochs), switchAmongLiars},
 	{"switch-crash", 0, outdated(briefStorm), anyCrashInSwitch},
 	{"coded-history", 0, codable, codedHistory},
+	{"coded-silence", 0, codable, codedSilence},
 	{"forged-reads", 0, readable, forgedReads},
 	{"payments", 0, payable, payments},
 	{"controls", 0, controllable, controls},

@@ -27,6 +27,8 @@ type Coded struct {
 	Next   uint64     `json:"next"`   // from this height on it needs every block, to code it
 	Safe   uint64     `json:"safe"`   // from Origin to this height it may do without whole blocks
 	Prior  canon.Hash `json:"-"`      // of the header before Origin; zero while that is unknown
+	// ExtraFrom, unless it is zero, is the height from which that is so only thanks to extra shards.
+	ExtraFrom uint64 `json:"extra_from,omitzero"`
 	// Lost is blocks below a restart order whose shares cannot be had, or zero. They are not safe, wherever they lie.
 	Lost Span `json:"-"`
 	// Unsettled means that it lacks blocks from Next on, and is asking whether the fleet has coded them.

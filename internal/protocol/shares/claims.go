@@ -2,6 +2,7 @@ package shares
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
@@ -20,6 +21,7 @@ const (
 // asks a few neighbours, one at a time, for the claims that it lacks. So it receives and checks each claim once.
 type gossip struct {
 	*env
+	topic     canon.Hash                         // under which its claims are signed
 	claims    map[ledger.ValidatorID]*wire.Claim // the latest of each; all are verified, and of the fleet in force
 	witnesses map[mark]map[ledger.ValidatorID]bool
 	phase     time.Duration // of its claim, in a beat
@@ -32,8 +34,14 @@ type gossip struct {
 	news      bool                       // since the last review
 }
 
-func newGossip(e *env) gossip {
-	return gossip{env: e, phase: time.Duration(e.random.Int64N(int64(e.period * 3 / 4))), told: map[ledger.ValidatorID]int{}}
+func newGossip(e *env, phase time.Duration) gossip {
+	return gossip{env: e, phase: phase, told: map[ledger.ValidatorID]int{}}
+}
+
+// beginTopic forgets all claims.
+func (g *gossip) beginTopic(topic canon.Hash) {
+	g.topic, g.unchecked, g.pulled = topic, nil, 0
+	g.claims, g.witnesses = map[ledger.ValidatorID]*wire.Claim{}, map[mark]map[ledger.ValidatorID]bool{}
 }
 
 // mark is what honest validators that keep up all say in one beat.
@@ -101,7 +109,7 @@ func (g *gossip) pull(now time.Time, hurried bool) {
 		}
 		g.nextPull = now.Add(g.about(max(pause, g.Timing.Seal)))
 		g.pulled, g.partner = g.random.Uint64(), g.view.Neighbours[g.random.IntN(len(g.view.Neighbours))]
-		m := &wire.GetClaims{Request: g.pulled, Beat: g.beat, Fleet: g.fleet, Lacks: make([]byte, len(g.view.Books.Roster.Validators))}
+		m := &wire.GetClaims{Request: g.pulled, Beat: g.beat, Fleet: g.topic, Lacks: make([]byte, len(g.view.Books.Roster.Validators))}
 		for id := range m.Lacks {
 			m.Lacks[id] = byte(g.lacks(ledger.ValidatorID(id)))
 		}
@@ -112,7 +120,7 @@ func (g *gossip) pull(now time.Time, hurried bool) {
 
 // tell gives one validator up to twice the fleet's claims in a beat, which is more than an honest one lacks.
 func (g *gossip) tell(to ledger.ValidatorID, m *wire.GetClaims) {
-	if m.Fleet != g.fleet || g.told[to] >= 2*len(g.places) {
+	if m.Fleet != g.topic || g.told[to] >= 2*len(g.places) {
 		return
 	}
 	answer := &wire.Claims{Request: m.Request}
@@ -141,7 +149,7 @@ func (g *gossip) checkClaims(time.Time) bool {
 		if !g.fresh(c.Beat) || c.Beat+g.lacks(c.Validator) <= g.beat {
 			continue
 		}
-		if !g.view.Books.Roster.Validators[c.Validator].Identity.Verify(c.Message(g.fleet), c.Signature) {
+		if !g.view.Books.Roster.Validators[c.Validator].Identity.Verify(c.Message(g.topic), c.Signature) {
 			g.note("false_source", "validator %d: a claim that validator %d did not sign", g.partner, c.Validator)
 			g.unchecked = nil
 			break
@@ -151,23 +159,44 @@ func (g *gossip) checkClaims(time.Time) bool {
 	return len(some) > 0
 }
 
-// claim signs this beat's claim when that is due. It speaks of the volumes that had ended well before the beat, so that
-// honest claims name the same head.
-func (k *Keeper) claim(time.Time) bool {
-	began := int64(k.beat) * int64(k.period)
-	if own := k.claims[k.Self]; k.unsettled || k.untied || own != nil && (own.Beat == k.beat || k.view.Time < began+int64(k.phase)) {
-		return false
+// vouchedSafe returns the highest Safe that an honest validator must have named.
+func (g *gossip) vouchedSafe() uint64 {
+	var heard []uint64
+	for _, c := range g.claims {
+		heard = append(heard, c.Safe)
 	}
-	c := wire.Claim{Validator: k.Self, Beat: k.beat, From: k.heldFrom, Safe: k.safe(), Whole: k.Retention.Whole}
+	if slices.Sort(heard); len(heard) > g.faults() {
+		return heard[len(heard)-1-g.faults()]
+	}
+	return 0
+}
+
+func (g *gossip) sign(c wire.Claim) {
+	c.Signature = g.Identity.Sign(c.Message(g.topic))
+	g.record(c)
+}
+
+// dueClaim begins this beat's claim on a topic, when that is due. It speaks of the volumes that had ended well before the beat, so that
+// honest claims name the same head.
+func (k *Keeper) dueClaim(g *gossip) (_ wire.Claim, due bool) {
+	began, c := int64(k.beat)*int64(k.period), wire.Claim{Validator: k.Self, Beat: k.beat}
+	if own := g.claims[k.Self]; k.unsettled || k.untied || own != nil && (own.Beat == k.beat || k.view.Time < began+int64(g.phase)) {
+		return c, false
+	}
 	for _, v := range k.recent {
 		if v.time < began-int64(k.period/2) {
 			c.Volumes, c.Head, c.Through = v.number+1, v.hash, v.last
 		}
 	}
-	if c.Volumes == 0 && len(k.recent) > 0 && k.recent[0].number > 0 && len(k.recent) < maxRecent {
-		return false // the scrub is about to come to that volume
+	awaitsScrub := c.Volumes == 0 && len(k.recent) > 0 && k.recent[0].number > 0 && len(k.recent) < maxRecent // which is about to come to that volume
+	return c, !awaitsScrub
+}
+
+func (k *Keeper) claim(time.Time) bool {
+	c, due := k.dueClaim(&k.gossip)
+	if due {
+		c.From, c.Safe, c.Whole = k.heldFrom, k.safe(), k.Retention.Whole
+		k.sign(c)
 	}
-	c.Signature = k.Identity.Sign(c.Message(k.fleet))
-	k.record(c)
-	return true
+	return due
 }

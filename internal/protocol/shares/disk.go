@@ -32,6 +32,19 @@ type Shelf interface {
 	SetAside(v *Volume) error
 }
 
+// Annex holds the extra shards that a validator keeps while too many others are silent. Its errors are as a Shelf's.
+type Annex interface {
+	Extras(volume uint64) ([]Share, error)
+	PutExtras(volume uint64, extras []Share) error
+	// OldestExtras returns a volume below which none has any, or false if there are none at all.
+	OldestExtras() (volume uint64, some bool)
+	// DeleteExtras takes that volume. It need not be durable.
+	DeleteExtras(volume uint64) error
+	// Widened is to extra shards what Safe is to shares.
+	Widened() uint64
+	SetWidened(height uint64) error
+}
+
 // Disk is a validator's store. Every write is durable when it returns.
 type Disk interface {
 	// These are as in catchup.Disk.
@@ -40,6 +53,7 @@ type Disk interface {
 	Checkpoints() []catchup.Span
 
 	Shelf
+	Annex
 	// Safe returns the last height given to SetSafe, or zero if that is lost.
 	Safe() uint64
 	SetSafe(height uint64) error

@@ -2,6 +2,7 @@ package shares
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -21,13 +22,12 @@ func (k *Keeper) review(now time.Time) bool {
 	}
 	k.news, k.nextReview, k.whole = false, now.Add(k.about(k.period/6)), nil
 	var agreeing []*wire.Claim
-	var heard []uint64
 	for _, id := range k.places {
 		c := k.claims[id]
 		if c == nil {
 			continue
 		}
-		if heard = append(heard, c.Safe); c.Whole && id != k.Self {
+		if c.Whole && id != k.Self {
 			k.whole = append(k.whole, id)
 		}
 		if v := k.recalled(c.Volumes); v != nil && !k.untied && v.hash == c.Head && v.last == c.Through {
@@ -37,13 +37,10 @@ func (k *Keeper) review(now time.Time) bool {
 	k.weighWitnesses()
 
 	// One honest validator's word that shares were once enough excuses fetching those blocks. It deletes none.
-	safe := k.disk.Safe()
-	if slices.Sort(heard); len(heard) > k.faults() {
-		safe = max(safe, heard[len(heard)-1-k.faults()])
-	}
-	safe = max(safe, k.reach(agreeing, safe+1))
+	safe := max(k.disk.Safe(), k.vouchedSafe())
+	safe = max(safe, k.reach(agreeing, 0, safe+1))
 	if safe < k.lost.Last {
-		safe = max(safe, k.reach(agreeing, k.lost.Last+1))
+		safe = max(safe, k.reach(agreeing, 0, k.lost.Last+1))
 	}
 	if safe > k.disk.Safe() {
 		// The next slice drops them. The validator must first have seen Status, or it would fetch them again.
@@ -52,73 +49,92 @@ func (k *Keeper) review(now time.Time) bool {
 		}
 		return true
 	}
-	k.drop(agreeing)
-	k.warnIfStuck(now)
+	k.drop(agreeing, 0, catchup.Span{First: k.heldFrom, Last: k.safe()})
+	if _, some := k.disk.OldestExtras(); some {
+		k.wide.covered = k.covered(agreeing, 0, catchup.Span{First: k.heldFrom, Last: k.safe()})
+	}
+	k.watchSafe(now)
 	return true
 }
 
-// warnIfStuck tells the operator why the disk grows, if coded blocks have long waited for claims.
-func (k *Keeper) warnIfStuck(now time.Time) {
+// watchSafe tells the operator why the disk grows, if coded blocks have long waited for claims.
+func (k *Keeper) watchSafe(now time.Time) {
 	const beats = 10
 	if k.last == nil || k.safe() == k.last.Last || k.safe() != k.wasSafe || k.safeSince.IsZero() {
-		k.wasSafe, k.safeSince = k.safe(), now
-	} else if now.Sub(k.safeSince) > beats*k.period {
-		k.safeSince = now
-		k.note("too_few_shares", "blocks after %d stay whole: it takes %d validators that are complete, or more if regions are unequal, and %d are heard from",
-			max(k.safe()+1, k.origin)-1, k.code.Enough(len(k.places))+len(k.places)/4, len(k.claims))
+		k.wasSafe, k.safeSince, k.warned = k.safe(), now, now
 	}
+	if k.wide.stuck = now.Sub(k.safeSince); now.Sub(k.warned) <= beats*k.period {
+		return
+	}
+	kept := "stay whole"
+	if k.warned = now; k.excused() > k.safe() {
+		kept = fmt.Sprintf("take %d shards in place of one", 1+k.extraCount)
+	}
+	k.note("too_few_shares", "blocks after %d %s: it takes %d validators that are complete, or more if regions are unequal, and %d are heard from",
+		k.unsafe()-1, kept, k.code.Enough(len(k.places))+len(k.places)/4, len(k.claims))
 }
 
-// roomy requires room under the roster in force, and under the pending one among those who keep their places.
-func (k *Keeper) roomy(claims []*wire.Claim) bool {
-	var now, then []ledger.ValidatorID
-	for _, c := range claims {
-		if now = append(now, c.Validator); k.staying[c.Validator] {
-			then = append(then, c.Validator)
+// roomy returns the test of claims whose signers each keep so many extra shards. It requires room under the roster in force, and under
+// the pending one among those who keep their places.
+func (k *Keeper) roomy(extras int) func([]*wire.Claim) bool {
+	books := k.view.Books
+	enough, enoughThen := k.code.enoughWith(extras, len(books.Roster.Fleet)), k.code.enoughWith(extras, len(books.Pending.Fleet))
+	return func(claims []*wire.Claim) bool {
+		var now, then []ledger.ValidatorID
+		for _, c := range claims {
+			if now = append(now, c.Validator); k.staying[c.Validator] {
+				then = append(then, c.Validator)
+			}
 		}
+		return k.code.outlastRegion(books.Roster, now) >= enough && k.code.outlastRegion(books.Pending, then) >= enoughThen
 	}
-	return k.code.Roomy(k.view.Books.Roster, now) && k.code.Roomy(k.view.Books.Pending, then)
 }
 
 // decisive sorts the claims that cover a height, and returns the one with which they become roomy, or nil.
-func (k *Keeper) decisive(claims []*wire.Claim, height uint64, order func(a, b *wire.Claim) int) *wire.Claim {
+func (k *Keeper) decisive(claims []*wire.Claim, extras int, height uint64, order func(a, b *wire.Claim) int) *wire.Claim {
 	claims = slices.DeleteFunc(slices.Clone(claims), func(c *wire.Claim) bool { return c.From > height || c.Through < height })
 	slices.SortStableFunc(claims, order)
-	if i := sort.Search(len(claims), func(i int) bool { return k.roomy(claims[:i+1]) }); i < len(claims) {
+	roomy := k.roomy(extras)
+	if i := sort.Search(len(claims), func(i int) bool { return roomy(claims[:i+1]) }); i < len(claims) {
 		return claims[i]
 	}
 	return nil
 }
 
 // reach returns how far up from a height the claims are roomy, or zero.
-func (k *Keeper) reach(claims []*wire.Claim, from uint64) uint64 {
-	if c := k.decisive(claims, max(from, k.origin), func(a, b *wire.Claim) int { return cmp.Compare(b.Through, a.Through) }); c != nil {
+func (k *Keeper) reach(claims []*wire.Claim, extras int, from uint64) uint64 {
+	if c := k.decisive(claims, extras, max(from, k.origin), func(a, b *wire.Claim) int { return cmp.Compare(b.Through, a.Through) }); c != nil {
 		return c.Through
 	}
 	return 0
 }
 
-// drop deletes the whole blocks that are old enough, whose share it has read back, and for which fresh claims are roomy.
-func (k *Keeper) drop(claims []*wire.Claim) {
+// covered returns the end of a span for which the claims are roomy, or zero.
+func (k *Keeper) covered(claims []*wire.Claim, extras int, span catchup.Span) catchup.Span {
+	c := k.decisive(claims, extras, span.Last, func(a, b *wire.Claim) int { return cmp.Compare(a.From, b.From) })
+	if c == nil || max(c.From, span.First, k.origin) > span.Last {
+		return catchup.Span{}
+	}
+	return catchup.Span{First: max(c.From, span.First, k.origin), Last: span.Last}
+}
+
+// drop deletes the whole blocks that are old enough, whose shards it has read back, and for which fresh claims are roomy.
+func (k *Keeper) drop(claims []*wire.Claim, extras int, held catchup.Span) {
 	checkpoints := k.disk.Checkpoints()
-	if k.Retention.Whole || k.safe() == 0 || len(checkpoints) == 0 {
+	if k.Retention.Whole || held.Last == 0 || len(checkpoints) == 0 {
 		return
 	}
-	last, cutoff := min(k.safe(), max(checkpoints[0].First, 1)-1), k.view.Time-int64(k.Retention.KeepsWhole())
-	if k.last.Time > cutoff {
+	cutoff := k.view.Time - int64(k.Retention.KeepsWhole())
+	if held.Last = min(held.Last, max(checkpoints[0].First, 1)-1); k.last.Time > cutoff {
 		old, _ := search(k.disk, func(v *Volume) bool { return v.Time > cutoff || v.Number >= k.count() })
 		if old == nil {
 			return
 		}
-		last = min(last, old.Last)
+		held.Last = min(held.Last, old.Last)
 	}
-	c := k.decisive(claims, last, func(a, b *wire.Claim) int { return cmp.Compare(a.From, b.From) })
-	if c == nil {
-		return
-	}
-	if span := (catchup.Span{First: max(c.From, k.heldFrom, k.origin), Last: last}); span.First <= last && k.disk.Drop(span) == nil && last > k.dropped {
-		k.dropped = last
-		k.note("drop", "blocks %d to %d, whose shares are held widely enough", span.First, last)
+	if span := k.covered(claims, extras, held); span.Last > 0 && k.disk.Drop(span) == nil && span.Last > k.dropped {
+		k.dropped = span.Last
+		k.note("drop", "blocks %d to %d, whose shares are held widely enough", span.First, span.Last)
 	}
 }
 

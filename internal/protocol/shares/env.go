@@ -27,6 +27,8 @@ type env struct {
 	former []seat
 	place  int // its own, or -1
 
+	extraCount int // how many extra shards each validator keeps, when it keeps any
+
 	effects Effects
 }
 

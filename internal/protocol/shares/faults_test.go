@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -290,5 +289,7 @@ func TestAThirdOfTheFleetCannotStopDroppingBySilence(t *testing.T) {
 		m.down = true
 	}
 	f.run(2 * settling)
-	expected.Require(t, f.members[0].Status().Dropped > 0, "it has %+v", f.members[0].Status())
+	if status := f.members[0].Status(); status.Dropped == 0 {
+		t.Errorf("it has %+v", status)
+	}
 }

@@ -39,16 +39,17 @@ type member struct {
 	volumes map[uint64]*Volume
 	shares  map[uint64]Share
 	marked  uint64
-	gone    catchup.Span // whole blocks
-	lost    catchup.Span // likewise, and above those
-	told    uint64       // the safe height, as of the last slice of work
-	early   int          // drops beyond that
-	down    bool
-	pages   *ProfileDisk                    // if it keeps profiles
-	fails   func(volume uint64) bool        // whether a read does
-	tell    func(wire.Message) wire.Message // if it lies
-	due     time.Time
-	events  map[string]int
+	annex
+	gone   catchup.Span // whole blocks
+	lost   catchup.Span // likewise, and above those
+	told   uint64       // the safe height, as of the last slice of work
+	early  int          // drops beyond that
+	down   bool
+	pages  *ProfileDisk                    // if it keeps profiles
+	fails  func(volume uint64) bool        // whether a read does
+	tell   func(wire.Message) wire.Message // if it lies
+	due    time.Time
+	events map[string]int
 }
 
 func newFleet(t testing.TB, committees, size int) *fleet {
@@ -85,7 +86,7 @@ func (m *member) store() Disk {
 // wipe leaves it as if it had just restored a checkpoint.
 func (m *member) wipe() {
 	m.gone = catchup.Span{First: 1, Last: m.Status().Safe}
-	m.volumes, m.shares, m.marked = map[uint64]*Volume{}, map[uint64]Share{}, 0
+	m.volumes, m.shares, m.marked, m.annex = map[uint64]*Volume{}, map[uint64]Share{}, 0, annex{refuses: m.refuses}
 	m.start(m.Retention)
 }
 
@@ -154,6 +155,40 @@ func (m *member) PutVolume(v *Volume, share Share) error {
 	m.volumes[v.Number], m.shares[v.Number] = v, share
 	return nil
 }
+
+type annex struct {
+	extras  map[uint64][]Share
+	widened uint64
+	refuses bool // to store any
+}
+
+func (a *annex) Extras(volume uint64) ([]Share, error) {
+	if a.extras[volume] == nil {
+		return nil, catchup.ErrGone
+	}
+	return a.extras[volume], nil
+}
+
+func (a *annex) PutExtras(volume uint64, extras []Share) error {
+	if a.refuses {
+		return syscall.ENOSPC
+	} else if a.extras == nil {
+		a.extras = map[uint64][]Share{}
+	}
+	a.extras[volume] = extras
+	return nil
+}
+
+func (a *annex) OldestExtras() (uint64, bool) {
+	if len(a.extras) == 0 {
+		return 0, false
+	}
+	return slices.Min(slices.Collect(maps.Keys(a.extras))), true
+}
+
+func (a *annex) DeleteExtras(volume uint64) error { delete(a.extras, volume); return nil }
+func (a *annex) Widened() uint64                  { return a.widened }
+func (a *annex) SetWidened(height uint64) error   { a.widened = height; return nil }
 
 func (m *member) Safe() uint64                { return m.marked }
 func (m *member) SetSafe(height uint64) error { m.marked = height; return nil }

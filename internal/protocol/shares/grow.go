@@ -16,7 +16,8 @@ func (k *Keeper) behind() bool {
 	if k.place < 0 {
 		return false
 	}
-	return k.series != ofProfiles && k.frontier() <= k.disk.Safe() && k.disk.Safe() < k.view.Height || k.nextEnd() < k.owed
+	safe := max(k.disk.Safe(), k.disk.Widened())
+	return k.series != ofProfiles && k.frontier() <= safe && safe < k.view.Height || k.nextEnd() < k.owed
 }
 
 // findOrigin looks above the highest hole for the first block of protocol 4, which is the only one with a blank ancestry.

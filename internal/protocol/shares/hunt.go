@@ -45,33 +45,38 @@ type stage struct {
 	asked   int
 }
 
-// newHunt asks a shard's twins, those who had it before they were moved, and then those who may cut it from whole blocks.
+// newHunt asks a shard's twins, those who had it before they were moved or have it as an extra, and then those who may cut it from whole blocks.
 func (k *gatherer) newHunt(g *Gathering, index int) *hunt {
 	h := &hunt{shardName: g.name(index), mends: g.volume != nil && g.purpose == forRepair && !g.widened()}
 	if g.volume == nil {
 		h.stages = []stage{{}, {lane: k.descriptors, sources: k.others(slices.Clone(k.places))}}
 		return h
 	}
-	var holders, moved []ledger.ValidatorID
+	var holders, further []ledger.ValidatorID
 	for place, id := range k.places {
 		if g.deal[place] == index {
 			holders = append(holders, id)
 		}
 	}
 	for _, s := range k.former {
-		if g.deal[s.place] == index && !slices.Contains(holders, s.id) && !slices.Contains(moved, s.id) {
-			moved = append(moved, s.id)
+		if g.deal[s.place] == index && !slices.Contains(holders, s.id) && !slices.Contains(further, s.id) {
+			further = append(further, s.id)
 		}
 	}
 	if g.purpose == forHandover {
-		h.stages = []stage{{lane: k.shards, sources: k.others(holders)}, {lane: k.shards, sources: k.elders(moved)}}
+		h.stages = []stage{{lane: k.shards, sources: k.others(holders)}, {lane: k.shards, sources: k.elders(further)}}
 		return h
 	}
-	if slices.Contains(holders, k.Self) || slices.Contains(moved, k.Self) {
+	for place, extras := range g.extras {
+		if id := k.places[place]; slices.Contains(extras, index) && !slices.Contains(further, id) {
+			further = append(further, id)
+		}
+	}
+	if slices.Contains(holders, k.Self) || slices.Contains(further, k.Self) {
 		h.stages = []stage{{}}
 	}
-	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, holders)}); len(moved) > 0 {
-		h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, moved)})
+	if h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, holders)}); len(further) > 0 {
+		h.stages = append(h.stages, stage{lane: k.shards, sources: k.worthAsking(g, further)})
 	}
 	if index < k.code.Needed {
 		h.stages = append(h.stages, stage{}, stage{lane: k.shards, sources: k.worthAsking(g, k.someWhole())})
@@ -196,7 +201,7 @@ func (k *gatherer) take(h *hunt, data []byte, fetched bool) (fits bool) {
 			g.purpose == forHandover && !slices.Contains(g.hunts, h) {
 			continue
 		}
-		if g.shards[name.index], g.Fetched = data, g.Fetched+len(data); fetched && g.purpose == forRepair {
+		if g.shards[name.index], g.Fetched = data, g.Fetched+len(data); fetched && (g.purpose == forRepair || g.purpose == forExtras) {
 			k.repairBytes += uint64(len(data))
 		}
 	}

@@ -21,6 +21,7 @@ func TestNothingIsDroppedWithoutRoomToLoseARegion(t *testing.T) {
 	for _, m := range f.members[:4] {
 		m.down = true
 	}
+	f.refuseExtras()
 	f.run(3 * settling)
 	for _, m := range f.members[4:] {
 		if m.gone.Last > 0 || m.Status().Safe > 0 || m.events["too_few_shares"] == 0 {
@@ -38,6 +39,7 @@ func TestNothingIsDroppedWithoutRoomToLoseARegion(t *testing.T) {
 
 func TestOldClaimsAndHearsayDeleteNothing(t *testing.T) {
 	f := newFleet(t, 4, 4)
+	f.refuseExtras()
 	patient := f.members[15]
 	patient.start(catchup.Retention{Keep: 2 * settling})
 	f.run(settling)
@@ -55,6 +57,7 @@ func TestOldClaimsAndHearsayDeleteNothing(t *testing.T) {
 
 func TestLiarsCannotClaimForOthersOrMakeABlockSafe(t *testing.T) {
 	f := newFleet(t, 4, 4)
+	f.refuseExtras()
 	f.members[13].down, f.members[14].down, f.members[15].down = true, true, true
 	for _, liar := range f.members[:5] {
 		liar.tell = func(m wire.Message) wire.Message {
@@ -96,7 +99,7 @@ func TestLeaversCountNoLongerOnceTheirRemovalIsPending(t *testing.T) {
 		view, books := m.sees(), *f.State.Books()
 		books.Pending, _ = books.Roster.Preview(f.Network.Scheme, &a)
 		view.Books = &books
-		if m.See(f.now, view); m.roomy(claims) != want {
+		if m.See(f.now, view); m.roomy(0)(claims) != want {
 			t.Errorf("with %d leavers, the claims of all %d are roomy: %v", leavers, len(claims), !want)
 		}
 	}

@@ -1,6 +1,7 @@
 package shares
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ func ForProfiles(m *wire.GetShard) bool { return m.Volume&ofProfiles != 0 }
 // ProfileDisk is the Disk of a keeper of profiles.
 type ProfileDisk struct {
 	Shelf
+	noAnnex
 	Pages uint64 // as catchup.FoundingPages counts them
 	// Whole returns the founding page of a height, if the validator has it whole.
 	Whole func(height uint64) (*wire.Page, error)
@@ -66,6 +68,16 @@ func (ProfileDisk) SetSafe(uint64) error { return nil }
 
 // Drop implements Disk.
 func (ProfileDisk) Drop(catchup.Span) error { return nil }
+
+// noAnnex implements Annex for profiles. They are never whole, so there is nothing to drop.
+type noAnnex struct{}
+
+func (noAnnex) Extras(uint64) ([]Share, error)  { return nil, catchup.ErrGone }
+func (noAnnex) PutExtras(uint64, []Share) error { return errors.ErrUnsupported }
+func (noAnnex) OldestExtras() (uint64, bool)    { return 0, false }
+func (noAnnex) DeleteExtras(uint64) error       { return nil }
+func (noAnnex) Widened() uint64                 { return 0 }
+func (noAnnex) SetWidened(uint64) error         { return nil }
 
 // PagesInVolume returns how many pages make a volume, if each profile has so many bytes.
 func (c Code) PagesInVolume(profileBytes int) int {

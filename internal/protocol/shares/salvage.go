@@ -86,10 +86,17 @@ func (s *Salvage) fill(g *Gathering) (err error) {
 	}
 	failure := catchup.ErrGone
 	for i := 0; i < len(s.disks) && len(g.shards) < code.Needed; i++ {
-		if share, err := s.disks[i].Share(v); unread(err) {
+		share, err := s.disks[i].Share(v)
+		extras, errExtras := s.disks[i].Extras(v.Number)
+		if unread(err) {
 			failure = err
-		} else if err == nil && v.names(share) {
-			g.shards[int(share.Index)] = share.Data
+		} else if unread(errExtras) {
+			failure = errExtras
+		}
+		for _, share := range append(slices.Clip(extras), share) {
+			if v.names(share) {
+				g.shards[int(share.Index)] = share.Data
+			}
 		}
 	}
 	if len(g.shards) < code.Needed {

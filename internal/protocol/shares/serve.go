@@ -18,8 +18,21 @@ func (c Code) Serve(disk Disk, m *wire.GetShard) *wire.Shard {
 		answer.Data = canon.Encode(new(readStretch(disk, v)))
 	} else if share, err := disk.Share(v); err == nil && share.Index == m.Index && len(share.Data) > 0 {
 		answer.Data = share.Data
+	} else if extra := extraShard(disk, v, m.Index); extra != nil {
+		answer.Data = extra
 	} else if int(m.Index) < c.Needed {
 		answer.Data, _ = c.cut(disk, v, int(m.Index)) // none, if it lacks those blocks
 	}
 	return answer
+}
+
+// extraShard returns nil unless the disk has a true one. Those of an abandoned volume may still be there.
+func extraShard(disk Disk, v *Volume, index uint16) []byte {
+	extras, _ := disk.Extras(v.Number)
+	for _, share := range extras {
+		if share.Index == index && v.names(share) {
+			return share.Data
+		}
+	}
+	return nil
 }

@@ -1,6 +1,9 @@
 package shares
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A disk's volumes need not be of its log. A fleet that is restored from backups may keep volumes of blocks that it then seals
 // anew. So a volume that this process has not coded is compared with the log before it is claimed, built on or adopted.
@@ -70,7 +73,7 @@ func (k *Keeper) goBackTo(v *Volume) {
 	}
 	k.last, k.recent, k.underway, k.untied = nil, nil, underway{}, false
 	k.abandonRepairs()
-	k.heldFrom, k.pass = k.origin, pass{reached: k.origin}
+	k.heldFrom, k.pass, k.wide.held = k.origin, pass{reached: k.origin}, heldExtras{}
 }
 
 // tie compares the newest volume on the disk with the log. That is the one from which the keeper would go on, or one above it,
@@ -108,10 +111,15 @@ func (k *Keeper) leadsOn() bool {
 	return err == nil && k.last != nil && next.Previous == k.last.Hash()
 }
 
+// Unmark forgets that the blocks from a height on have been shown to be safe, in either way.
+func Unmark(disk Disk, from uint64) error {
+	return cmp.Or(disk.SetWidened(min(disk.Widened(), from-1)), disk.SetSafe(min(disk.Safe(), from-1)))
+}
+
 // abandon sets a volume aside. What was heard of its shares says nothing of the blocks that this log has at those heights.
 func (k *Keeper) abandon(v *Volume) {
 	k.note("volume_differs", "volume %d, of blocks %d to %d, is not of this log, and is set aside", v.Number, v.First(), v.Last)
-	if v == k.last && k.disk.SetSafe(min(k.disk.Safe(), v.First()-1)) != nil || k.disk.SetAside(v) != nil {
+	if v == k.last && Unmark(k.disk, v.First()) != nil || k.disk.SetAside(v) != nil {
 		return
 	}
 	if k.nextTie = (time.Time{}); v == k.last {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -36,8 +37,8 @@ func (s *Store) GiveUp(kept uint64) error {
 
 // ownNames are the store's files and folders. The data folder may have others, such as its operator's.
 var ownNames = []string{
-	"log", "archive", "checkpoints", "coded-profiles", treeName, "network", "order", "profiles", "pruned", "pruned-fleet", "safe", "validator", "volumes",
-	untrimmedName,
+	"log", "archive", "checkpoints", "coded-profiles", "extras", treeName, "network", "order", "profiles", "pruned", "pruned-fleet", "safe", "validator", "volumes",
+	untrimmedName, "widened",
 }
 
 // finishGivingUp reports whether it has cut the log back.
@@ -107,7 +108,7 @@ func cutBack(root, aside folder, kept uint64, options Options) error {
 
 // cutVolumes also takes one that ends with the last kept block, since the next block decides where a volume ends.
 func (s *Store) cutVolumes(kept uint64) error {
-	if err := s.safe.set(min(s.Safe(), kept-1)); err != nil {
+	if err := shares.Unmark(s, kept); err != nil {
 		return err
 	}
 	for number := s.Volumes(); number > 0; number-- {
@@ -117,7 +118,7 @@ func (s *Store) cutVolumes(kept uint64) error {
 		} else if v.Last < kept {
 			break
 		}
-		if err := s.safe.set(min(s.Safe(), v.First()-1)); err != nil {
+		if err := shares.Unmark(s, v.First()); err != nil {
 			return err
 		} else if err := s.SetAside(v); err != nil {
 			return err

@@ -122,7 +122,7 @@ func (s *Store) inspect(path string, founding *ledger.Roster) (_ *Store, err err
 		return nil, fmt.Errorf("it is not a validator's data_dir: %w", err)
 	}
 	other := newStore(Options{})
-	if err := cmp.Or(other.network.open(root, "network"), other.open(&other.holdings.health, root, "volumes")); err != nil {
+	if err := cmp.Or(other.network.open(root, "network"), other.open(&other.holdings.health, root, "volumes"), other.openAnnex(&other.holdings.health, root)); err != nil {
 		return nil, err
 	}
 	if marked := other.network.value.Load(); marked != 0 && marked != markOf(founding) {

@@ -4,6 +4,7 @@
 //	archive       one, if others pruned on this validator's word before history was coded
 //	checkpoints/  chunks and manifests, and the latest bookmark and waypoint
 //	coded-profiles/  as volumes/, if the network was founded with its profiles coded
+//	extras/       the shards that it keeps beside its shares, while many validators are silent
 //	header-hashes  the tree of all headers' hashes, which outlives their blocks
 //	network       the first bytes of the hash of the genesis under which it was loaded
 //	given-up-N/   the segments and checkpoints that a restart order has given up, or all of this if it kept no block
@@ -16,6 +17,7 @@
 //	untrimmed     the height to which a restart order has cut the log back, until the profiles have been too
 //	validator     whose folder it is: the validator's ID, plus one
 //	volumes/      coded history: each volume's descriptor, with this validator's share; old ones are bound into tomes
+//	widened       the height up to which enough validators have shown their extra shards
 //
 // The write-ahead log is written by the caller's goroutine, and is the only thing that a vote waits for. All
 // else can be computed or fetched again, and is written in the background.
@@ -80,6 +82,7 @@ type Store struct {
 	scrubber
 	shelf        // of history
 	profileShelf shelf
+	annex
 
 	prepare    func(balances [][]int64)
 	keepsWhole time.Duration
@@ -208,6 +211,9 @@ func (s *Store) read(root folder) (err error) {
 	if err := cmp.Or(s.tentative.read(root), s.open(&s.holdings.health, root, "volumes"), s.profileShelf.open(&s.holdings.health, root, "coded-profiles")); err != nil {
 		return err
 	}
+	if err := s.openAnnex(&s.holdings.health, root); err != nil {
+		return err
+	}
 	if s.blocks, err = openCatalog(root, s.log); err != nil {
 		return err
 	}
@@ -233,7 +239,7 @@ func (s *Store) recover(root folder) error {
 	if err := errors.Join(root.prepare(s.blocks.dir), root.prepare(s.checkpoints.dir), root.prepare(s.profiles.dir)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.syncNames(), s.profileShelf.syncNames(), s.blocks.rewriteTails()); err != nil {
+	if err := errors.Join(s.syncNames(), s.profileShelf.syncNames(), s.extras.syncNames(), s.blocks.rewriteTails()); err != nil {
 		return err
 	}
 	if err := s.dropTentative(); err != nil {

@@ -149,8 +149,12 @@ func (h *shelf) SetAside(v *shares.Volume) error {
 
 // PutVolume implements shares.Shelf. Only one goroutine may call it.
 func (h *shelf) PutVolume(v *shares.Volume, share shares.Share) error {
+	return h.put(v.Number, v, &share)
+}
+
+func (h *shelf) put(number uint64, values ...canon.Value) error {
 	return h.change(func() error {
-		dir, name := h.locate(v.Number)
+		dir, name := h.locate(number)
 		if dir.path != h.ready.path {
 			if err := h.dir.make(); err != nil {
 				return err
@@ -159,14 +163,14 @@ func (h *shelf) PutVolume(v *shares.Volume, share shares.Share) error {
 			}
 		}
 		h.ready = folder{}
-		if err := h.doubt(v.Number / shares.Tome); err != nil {
+		if err := h.doubt(number / shares.Tome); err != nil {
 			return err
-		} else if err := dir.save(name, v, &share); err != nil {
+		} else if err := dir.save(name, values...); err != nil {
 			return err
 		}
 		dir.uncache(name)
 		h.ready = dir
-		h.count.Store(max(h.Volumes(), v.Number+1))
+		h.count.Store(max(h.Volumes(), number+1))
 		return nil
 	})
 }

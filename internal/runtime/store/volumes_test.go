@@ -36,6 +36,33 @@ func TestSharesAreDurableOncePut(t *testing.T) {
 	}
 }
 
+func TestExtraShardsAreDurableOncePutAndGoOldestFirst(t *testing.T) {
+	s := told()
+	fs := s.written(t)
+	store, numbers := s.start(t, fs), []uint64{volumesInFolder, volumesInFolder - 2}
+	defer store.Close()
+	for _, number := range numbers {
+		must(t, store.PutExtras(number, []shares.Share{{Index: 1}, {Index: uint16(number), Data: []byte("shard")}}))
+	}
+	must(t, store.SetWidened(7))
+	after := s.start(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	defer after.Close()
+	for _, number := range numbers {
+		if extras, err := after.Extras(number); err != nil || len(extras) != 2 || extras[1].Index != uint16(number) || string(extras[1].Data) != "shard" {
+			t.Errorf("volume %d has %+v: %v", number, extras, err)
+		}
+	}
+	for number := numbers[1]; number <= numbers[0]; number++ {
+		if oldest, some := after.OldestExtras(); oldest != number || !some {
+			t.Fatalf("the oldest are of volume %d, not %d", oldest, number)
+		}
+		must(t, after.DeleteExtras(number))
+	}
+	if _, some := after.OldestExtras(); some || after.Widened() != 7 || after.Volumes() != store.Volumes() {
+		t.Errorf("it has extra shards: %v; it has %d volumes, and is widened up to %d", some, after.Volumes(), after.Widened())
+	}
+}
+
 func TestDroppingSparesEarlierBlocksAndTheCheckpoints(t *testing.T) {
 	s := told()
 	store := s.start(t, s.written(t))

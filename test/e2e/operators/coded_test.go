@@ -142,6 +142,37 @@ func TestCodedHistoryOutlivesLiarsAndLostDisks(t *testing.T) {
 	c.Run("audit", "--file", c.path("backup.raw")).Must(t)
 }
 
+// A quarter is down, so the shares alone make nothing safe. One of the others then loses its disk.
+func TestBlocksAreDroppedWhileAQuarterIsDown(t *testing.T) {
+	t.Parallel()
+	c := &changer{Network: e2e.Start(t, append(slices.Clip(sixteen), "--keep", "1s")...), t: t, dir: t.TempDir()}
+	l := startLoad(t, c.Network)
+	var up, down []devnet.Validator
+	for id := range c.Validators {
+		if v := &c.Validators[id]; id%5 == 0 {
+			c.Kill(&v.Process)
+			down = append(down, *v)
+		} else {
+			up = append(up, *v)
+		}
+	}
+	during := l.position()
+	height := c.standing(1).Height
+	c.awaitAll(up, "drop blocks on extra shards", func(s node.Status) bool { return s.Coded.Dropped > height && s.Coded.ExtraFrom > 0 })
+	c.Wipe(&c.Validators[1].Process)
+	c.Restart(&c.Validators[1].Process)
+	c.awaitAll(up[:1], "repair its extra shards", func(s node.Status) bool { return isComplete(s) && len(c.stored(1, "extras/*/*")) > 0 })
+	c.verifyReceipt(during)
+
+	for _, v := range down {
+		c.Restart(&c.Validators[v.ID].Process)
+	}
+	c.awaitAll(c.Validators, "delete its extra shards", func(s node.Status) bool {
+		return isComplete(s) && s.Coded.ExtraFrom == 0 && len(c.stored(int(s.ID), "extras/*/*[0-9]")) == 0
+	})
+	l.finish()
+}
+
 // Validators 0 to 6 are the archives of a network of protocol 3, which an earlier release runs. After the switch, the earlier blocks stay
 // with them, and the later ones are coded. An amendment needs enough of both.
 func TestAPrunedLedgerIsCodedFromItsUpgradeOn(t *testing.T) {
