@@ -20,13 +20,13 @@ type Fetcher struct {
 	peers   *Peers
 	sources *Sources
 
-	last uint64                   // the number of the last request
-	slow map[string]time.Duration // see Served
+	last uint64                // the number of the last request
+	slow map[any]time.Duration // see Served
 }
 
 // NewFetcher returns a Fetcher that has asked nothing.
 func NewFetcher(e *env.Env, p *Peers, s *Sources) *Fetcher {
-	return &Fetcher{env: e, peers: p, sources: s, slow: map[string]time.Duration{}}
+	return &Fetcher{env: e, peers: p, sources: s, slow: map[any]time.Duration{}}
 }
 
 // KnowsWhoAnswers reports whether the validator that a number names is the one that has it in the newest roster.
@@ -101,20 +101,20 @@ func (f *Fetcher) Arriving(r *Request) bool {
 // its shards, so asking more of them helps nobody when all are slow. That is taken to be so once an answer has come while a later
 // request had been in vain for the usual patience too. It is forgotten with the first quick answer, and fades while no second validator is
 // asked, so a liar that crawls cannot keep it up.
-func (f *Fetcher) Served(r *Request, by ledger.ValidatorID, kind string, patience time.Duration) {
+func (f *Fetcher) Served(r *Request, by ledger.ValidatorID, kind any, patience time.Duration) {
 	const longest = 25 // units
 	took := f.env.Now.Sub(r.since[by])
 	if slices.ContainsFunc(r.awaited, func(id ledger.ValidatorID) bool {
 		return r.since[id].After(r.since[by]) && f.env.Now.Sub(r.since[id]) >= patience
 	}) {
 		f.slow[kind] = min(2*took, longest*f.env.Unit)
-	} else {
-		f.slow[kind] = min(2*took, f.slow[kind]*7/8)
+	} else if f.slow[kind] = min(2*took, f.slow[kind]*7/8); f.slow[kind] < patience {
+		delete(f.slow, kind)
 	}
 }
 
 // Usual returns how long one validator is awaited for a kind of question, at least.
-func (f *Fetcher) Usual(kind string) time.Duration { return f.slow[kind] }
+func (f *Fetcher) Usual(kind any) time.Duration { return f.slow[kind] }
 
 // End says that no further answer is wanted.
 func (r *Request) End() { r.race.End() }
