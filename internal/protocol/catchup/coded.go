@@ -38,6 +38,7 @@ type Coded struct {
 	Unchecked   uint64 `json:"unchecked_shares"` // that it has yet to read back or to fetch
 	Claims      int    `json:"claims"`           // validators whose fresh claims it has
 	RepairBytes uint64 `json:"repair_bytes"`     // that this process has fetched for its shares
+	Repairing   bool   `json:"-"`                // it is fetching some now
 	// Waiting counts the volumes that are packed and not stored yet. The others count those that this process has stored, by who worked out their hashes.
 	Waiting       int    `json:"waiting_volumes"`
 	CodedAlone    uint64 `json:"coded_alone"`

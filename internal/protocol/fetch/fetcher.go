@@ -22,6 +22,8 @@ import (
 const (
 	// windowBytes bounds the queue that one fetcher's answers can form on a link, in front of votes. Two may always be under way.
 	windowBytes = 4 << 20
+	// An urgent fetcher may await as much as has come in the last urgentQueue, up to urgentBytes.
+	urgentQueue, urgentBytes = 1500 * time.Millisecond, 20 << 20
 	// maxOverdue is how many late answers a fetcher still waits for, beside its window.
 	maxOverdue = 32
 	// shunning is for how many timeouts a source that has lied is left out.
@@ -70,6 +72,9 @@ type Config struct {
 	Scouts bool
 	// Bytes, unless it is zero, replaces the usual bound on what is under way. Only one answer may then be larger.
 	Bytes int
+	// Urgent lets that bound grow with what the link has carried. It is for a validator that has no votes to hold up. A busy source
+	// gives only a few megabytes a second, so it takes several at once to fill a link.
+	Urgent bool
 	// Steady, unless it is zero, is the bytes a second at which a source gets no rival, and below which it does. It is for answers
 	// of a known size that are not worth breaking a connection for, as the loser of a trial's would be.
 	Steady int
@@ -89,6 +94,8 @@ type Task struct {
 	// Lingers keeps such a task open once all have been asked, so that late answers count. So it hardly waits for a source
 	// that has been silent. Its caller closes it.
 	Lingers bool
+	// Hurries has such a task take each of its sources for one that has been silent.
+	Hurries bool
 
 	polled   map[ledger.ValidatorID]bool
 	race     inflow.Race // of its attempts
@@ -158,6 +165,11 @@ func (f *Fetcher) Idle() bool { return f == nil || f.open == 0 }
 // Failures counts the requests in vain since the last useful answer.
 func (f *Fetcher) Failures() int { return f.failures }
 
+// Silent reports whether a request to a source has become overdue since its last answer.
+func (f *Fetcher) Silent(id ledger.ValidatorID) bool {
+	return slices.ContainsFunc(f.sources.all, func(s source) bool { return s.id == id && s.silent })
+}
+
 // LastSent returns when a task was last asked for.
 func (f *Fetcher) LastSent() time.Time { return f.lastSent }
 
@@ -212,7 +224,7 @@ func (f *Fetcher) Step(now time.Time, pace int) {
 			return
 		}
 		t := f.queue[0]
-		if f.full(waiting, bytes+f.size(t)) {
+		if f.full(now, waiting, bytes+f.size(t)) {
 			return
 		}
 		peer := f.sourceFor(now, t)
@@ -239,11 +251,11 @@ func (f *Fetcher) Step(now time.Time, pace int) {
 }
 
 // full reports whether so many bytes are too many to await, beside so many requests.
-func (f *Fetcher) full(waiting, bytes int) bool {
+func (f *Fetcher) full(now time.Time, waiting, bytes int) bool {
 	if f.config.Bytes > 0 {
 		return waiting >= 1 && bytes > f.config.Bytes
 	}
-	return waiting >= 2 && bytes > windowBytes
+	return waiting >= 2 && bytes > windowBytes && (!f.config.Urgent || bytes > min(f.meter.lately(now), urgentBytes))
 }
 
 // Awaits reports whether a task has a request that is not overdue, and whether it has one that is.
@@ -281,7 +293,7 @@ func (f *Fetcher) sourceFor(now time.Time, t *Task) *source {
 }
 
 func (f *Fetcher) attempt(now time.Time, t *Task, peer *source) *attempt {
-	a := &attempt{task: t, number: f.config.Host.Ask(peer.id, t.Request), source: peer, sent: now, prepaid: f.size(t), hurried: t.Lingers && peer.silent}
+	a := &attempt{task: t, number: f.config.Host.Ask(peer.id, t.Request), source: peer, sent: now, prepaid: f.size(t), hurried: t.Lingers && (peer.silent || t.Hurries)}
 	if f.meter.owed += a.prepaid; f.config.Steady > 0 {
 		a.flow = inflow.Flow{Looked: now, LateAt: a.due(f.Patience()), Arrived: f.config.Link.Arrived(peer.id), Credit: 2 * uint64(a.prepaid)}
 	}
@@ -390,7 +402,7 @@ func (f *Fetcher) Receive(now time.Time, from ledger.ValidatorID, request uint64
 	if _, refused := m.(*wire.Refusal); !refused {
 		verdict, err = a.task.Accept(from, m)
 	}
-	f.meter.settle(verdict.Bytes, a.prepaid)
+	f.meter.settle(now, verdict.Bytes, a.prepaid)
 	if a.prepaid = 0; err != nil {
 		if f.fail(now, a); !errors.Is(err, ErrUseless) {
 			f.Shun(now, from, err)

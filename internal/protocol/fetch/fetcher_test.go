@@ -33,10 +33,14 @@ type answer struct {
 }
 
 func newWorld(serve func(ledger.ValidatorID) ([]byte, time.Duration)) *world {
+	return worldOf(serve, false)
+}
+
+func worldOf(serve func(ledger.ValidatorID) ([]byte, time.Duration), urgent bool) *world {
 	w := &world{now: testnet.Start, serve: serve, asked: map[ledger.ValidatorID]int{}}
 	w.Fetcher = fetch.New(fetch.Config{
 		Host: w, Random: rand.New(rand.NewPCG(1, 2)), Roster: testnet.New(testnet.Shape{Committees: 1, Size: 13, Regions: 1}).Roster,
-		Timeout: 250 * time.Millisecond, Pause: 25 * time.Millisecond, Window: 8,
+		Timeout: 250 * time.Millisecond, Pause: 25 * time.Millisecond, Window: 8, Urgent: urgent,
 	})
 	return w
 }
@@ -130,6 +134,29 @@ func TestLargeAnswersKeepToThePaceAndFormNoLongQueue(t *testing.T) {
 	}
 	if w.want(100, size, nil); w.run(1<<40) > time.Second || w.most != 4*size {
 		t.Errorf("%d bytes were under way at once", w.most)
+	}
+}
+
+// Each source needs 0.7 s for an answer, and the link carries one answer at a time.
+func TestAnUrgentFetcherFillsAWideLinkFromSlowSourcesAndQueuesLittleOnANarrowOne(t *testing.T) {
+	const size, serving = 4 << 20, 700 * time.Millisecond
+	fetchAll := func(answers int, carrying time.Duration, urgent bool) (took time.Duration, queued int) {
+		var w *world
+		data, free := make([]byte, size), testnet.Start
+		w = worldOf(func(ledger.ValidatorID) ([]byte, time.Duration) {
+			free = slices.MaxFunc([]time.Time{free, w.now.Add(serving)}, time.Time.Compare).Add(carrying)
+			return data, free.Sub(w.now)
+		}, urgent)
+		w.want(answers, size, nil)
+		return w.run(1 << 30), w.most / size
+	}
+	usual, _ := fetchAll(140, 30*time.Millisecond, false)
+	if took, _ := fetchAll(140, 30*time.Millisecond, true); took > usual/2 {
+		t.Errorf("on a wide link it took %v, against %v", took, usual)
+	}
+	usual, usualQueue := fetchAll(10, 2*time.Second, false)
+	if took, queued := fetchAll(10, 2*time.Second, true); took > usual || queued > usualQueue {
+		t.Errorf("on a narrow link it took %v with %d answers under way, against %v with %d", took, queued, usual, usualQueue)
 	}
 }
 

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -13,9 +14,18 @@ type meter struct {
 	toll  int // what the next answer costs beyond its bytes
 	owed  int // not yet turned into time
 	until time.Time
+
+	came   int // bytes, each of which fades over urgentQueue
+	cameAt time.Time
 }
 
-func (m *meter) settle(bytes, prepaid int) {
+// lately returns about how many bytes have come in the last urgentQueue.
+func (m *meter) lately(now time.Time) int {
+	return int(float64(m.came) * math.Exp(-now.Sub(m.cameAt).Seconds()/urgentQueue.Seconds()))
+}
+
+func (m *meter) settle(now time.Time, bytes, prepaid int) {
+	m.came, m.cameAt = m.lately(now)+bytes, now
 	cost := bytes + m.toll
 	m.owed, m.usual, m.toll = m.owed+cost-prepaid, cmp.Or(cost, m.usual), 0
 }

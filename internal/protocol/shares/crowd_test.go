@@ -18,7 +18,8 @@ var crowdSeed = flag.Uint64("crowd-seed", 1, "draws the liars, the empty disks a
 type crowd struct {
 	*stocked
 	random          *rand.Rand
-	threads         float64 // for a keeper, and as many for serving shards
+	threads         float64       // for a keeper, and as many for serving shards
+	storing         time.Duration // a share
 	working, served map[*member]time.Time
 	decoded         map[*mending]bool
 }
@@ -49,7 +50,7 @@ func (c *crowd) nextSlice(m *member, worked bool, wanted time.Time) time.Time {
 				took += 16 * 3 * time.Millisecond
 			}
 		case 11: // a share is stored
-			took = 4 * time.Millisecond
+			took = c.storing
 		}
 		c.working[m] = c.now.Add(c.paid(m, took))
 	}
@@ -85,6 +86,7 @@ type crowdedRepair struct {
 	apart   time.Duration // from the first that begins to the last
 	threads float64       // zero for free processors
 	lie     func(wire.Message) wire.Message
+	urgent  bool // those who repair have several times as much for that, so that the menders are the slowest
 }
 
 // run wipes a quarter of a fleet among liars. For each shard that was lost, it returns how many the fleet has received, liars too, and
@@ -92,7 +94,10 @@ type crowdedRepair struct {
 func (r crowdedRepair) run(t testing.TB, committees, volumes int) (shards, errands float64, longest time.Duration) {
 	s := newFleet(t, committees, 30).stock(volumes, 64)
 	if r.threads > 0 {
-		s.crowd = &crowd{s, rand.New(rand.NewPCG(*crowdSeed, 1)), r.threads, map[*member]time.Time{}, map[*member]time.Time{}, map[*mending]bool{}}
+		s.crowd = &crowd{s, rand.New(rand.NewPCG(*crowdSeed, 1)), r.threads, 4 * time.Millisecond, map[*member]time.Time{}, map[*member]time.Time{}, map[*mending]bool{}}
+	}
+	if r.urgent {
+		s.crowd.storing = 600 * time.Microsecond
 	}
 	wiped, began, last := s.harm(*crowdSeed, r.lie), map[*member]time.Time{}, map[*member]time.Time{}
 	for i, m := range wiped {
@@ -120,7 +125,8 @@ func (r crowdedRepair) run(t testing.TB, committees, volumes int) (shards, erran
 // One share in nine has no useful twin, and a volume is 20 shards. So without menders each lost shard would cost over three.
 func TestMendersSaveMuchOnCrowdedMachines(t *testing.T) {
 	for name, r := range map[string]crowdedRepair{
-		"false": {3 * time.Minute, 0.025, falseShardsOfTrueSize}, "silent": {3 * time.Minute, 0.12, noShards},
+		"false": {3 * time.Minute, 0.025, falseShardsOfTrueSize, false}, "silent": {3 * time.Minute, 0.12, noShards, false},
+		"slow menders": {30 * time.Second, 0.025, noShards, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -162,7 +168,7 @@ func BenchmarkCrowdedRepair240(b *testing.B) {
 		for _, apart := range []time.Duration{4 * time.Second, 2 * time.Minute} {
 			for _, threads := range []float64{0.025, 0.12} {
 				b.Run(fmt.Sprintf("%s/%v apart/%v thread", lie, apart, threads), func(b *testing.B) {
-					r := crowdedRepair{apart, threads, falseShardsOfTrueSize}
+					r := crowdedRepair{apart, threads, falseShardsOfTrueSize, true}
 					if lie == "silent" {
 						r.lie = noShards
 					}

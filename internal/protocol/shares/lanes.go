@@ -13,8 +13,9 @@ const (
 	// A shard can take seconds on a narrow link, which the validator's votes need too. So only maxAsked bytes are awaited at a time, or
 	// one larger shard, and a source that keeps up minPace gets no rival.
 	maxAsked, minPace = 2 << 20, 256 << 10
-	// mendPatience is for how many seal timeouts a mender is awaited, at least.
-	mendPatience = 16
+	// mendPatience is for how many seal timeouts a mender is awaited, at least. On a crowded machine it needs many seconds for a volume. If
+	// askers then went on to the next, every mender would decode every volume, and all would be slower still.
+	mendPatience = 64
 )
 
 // lanes are a keeper's fetchers. Each kind of answer has its own, since sources are ranked and awaited by the answers before.

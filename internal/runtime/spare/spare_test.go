@@ -171,3 +171,25 @@ func TestAJobLeavesAnEqualPartToOneThatPacesItself(t *testing.T) {
 		t.Errorf("one has %v, and the other then %v", alone, beside)
 	}
 }
+
+func TestAnUrgentJobHasTheLeastBudgetToItselfUntilBlocksComeLate(t *testing.T) {
+	for lateness, want := range map[float64]float64{0: leastShare, 1: leastShare / 4} {
+		b, now := Measuring(func() float64 { return 0 }), time.Unix(1e9, 0)
+		b.SetLateness(lateness)
+		jobs, slices := []*Job{b.Job(), b.Job(), b.Job(), b.Job()}, 0
+		jobs[0].SetUrgent(true)
+		for range 20_000 {
+			now = now.Add(time.Millisecond)
+			for i, job := range jobs {
+				if job.Due(now).After(now) {
+					continue
+				} else if job.Did(now.Add(-time.Millisecond), now); i == 0 {
+					slices++
+				}
+			}
+		}
+		if share := float64(slices) / 20_000; math.Abs(share-want) > want/5 {
+			t.Errorf("with a lateness of %v it had %.3f of the time, and not %.3f", lateness, share, want)
+		}
+	}
+}

@@ -60,6 +60,16 @@ func (w *windows) full(id ledger.ValidatorID, line any) bool {
 	return count >= window
 }
 
+// shared reports whether another line has a request at any validator.
+func (w *windows) shared(now time.Time, line any) bool {
+	for _, asked := range w.asked {
+		if slices.ContainsFunc(asked, func(u unanswered) bool { return u.line != line && now.Before(u.until) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteRequest takes the room that hasRoom has found.
 func (w *windows) noteRequest(id ledger.ValidatorID, line any, request uint64, until time.Time) {
 	extra := w.full(id, line)
