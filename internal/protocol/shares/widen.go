@@ -176,6 +176,9 @@ func (k *Keeper) extendExtras(now time.Time) bool {
 	extras, missing := k.readExtras(v)
 	if spend(&h.due, now, len(extras)*k.code.shardSize(v)+fileWork, k.pace(now)); len(missing) == 0 {
 		h.through, h.next = v.Last, v.Number+1
+	} else if k.Bindery != nil && k.Bindery.Room(v.Number/Tome) == Full {
+		k.note("share_missing", "the extra shards of volume %d: the disk has too little room", v.Number)
+		h.due = now.Add(k.period)
 	} else {
 		h.making = &making{Gathering: k.code.gathering(v, missing...), extras: extras}
 		h.making.purpose = forExtras
