@@ -93,6 +93,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [107: manifests lead past a lost block again](manifests-lead-past-a-lost-block.md): what 537f0ad could fetch in a stall; why one case cannot be mended.
 - [A panel codes each volume, and the rest work out only their own shard](coding-once.md): 320 vouchers of 960, which is certain; a panel of 80 was cheaper, and is kept as a patch.
 - [Old shares are bound into tomes](tomes.md): a thousand in a file, and a start that reads only each one's ends.
+- [A few shards that a lot draws let a fleet drop blocks while a third is silent](extra-shards.md): five more for each of 960, and 622 claims in place of 880.
 - [One mender decodes a volume for all who have lost a shard of it](menders.md): 9.5 shards for each lost one become 1.4; a lone repair costs the fleet more.
 - [Clients that start together share their old blocks](clients-that-start-together.md): sixty connect in about 20 s, where they had taken minutes.
 

@@ -42,7 +42,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [136: a processor's own faulty writer can have a key executed twice (open)](bug-136-a-faulty-writer-repeats-a-key.md)
 - [137: the documents contradicted one another](bug-137-documents-contradicted-one-another.md)
 - [138: a pending switch held up suspensions](bug-138-suspensions-during-a-switch.md)
-- [139: a twelfth of the fleet can stop all dropping by silence (open)](bug-139-silence-stops-dropping.md)
+- [139: a twelfth of the fleet could stop all dropping by silence](bug-139-silence-stops-dropping.md)
 - [140: a validator did not start if `tentative` could not be read](bug-140-an-unread-mark-of-a-restoration.md)
 - [201: after a failed sync, a start believed the page cache](bug-201-a-start-believed-the-page-cache.md)
 - [202: a share that could not be read was replaced by an empty one](bug-202-an-unread-share-was-written-over.md)
@@ -493,6 +493,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [116: a repair left most of its budget unused](bug-116-a-repair-leaves-its-budget-unused.md)
 - [116: one late volume made most of a fleet code everything for five minutes](bug-116-one-late-volume.md)
 - [116: menders saved nothing on crowded machines](bug-116-menders-saved-nothing.md)
+- [116: one slow mender made all of them slow, and a restoration asked too few sources](bug-116-one-slow-mender-made-all-slow.md)
 - [880: slow seals cut the rate, while cores are idle](bug-880-slow-seals-cut-the-rate.md)
 - [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
 - [885: votes that a header does not need put off its second try](bug-885-late-votes-put-off-the-second-try.md)

@@ -2,6 +2,8 @@
 
 Date: 2027-01-10. Commit: da21acf9. Status: current.
 
+*The wrong guess below [was right](bug-116-one-slow-mender-made-all-slow.md).*
+
 **Found by** a model that read the counters of 240 real validators, of which 60 were wiped and 72 lied. The fleet received 4.8 to 5.9 shards for each that it repaired, where [the menders' own entry](../menders.md) has 2.3.
 
 **Cause.** That entry's keepers had free processors, and all began within 4 s. Real ones begin minutes apart, and drift apart by their machines' speeds.

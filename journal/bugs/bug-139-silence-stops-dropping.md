@@ -1,4 +1,4 @@
-# 139: a twelfth of the fleet can stop all dropping by silence (open)
+# 139: a twelfth of the fleet could stop all dropping by silence
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
@@ -20,9 +20,9 @@ Once a quarter is lost too, 82 holders are left. With four twins for each shard,
 A second test there lets five of the claimants lie and loses four more validators, as the guarantee allows. Dropped blocks could no longer be read, with seven honest disks left.
 The keepers hear the same in both tests until they drop, so no rule passes both. Only another format, with more shards for each validator, could.
 
-Extra shards for the silent were weighed again with [the panel](../coding-once.md). Taking further ones of the 240 proves nothing by counting, since each then has as many more holders. So it takes new shards,
-with four times the hashes, claims of their own, and a repair that always decodes. That was not built.
+Extra shards for the silent were weighed again with [the panel](../coding-once.md). Taking further ones of the 240 proves nothing by counting, since each then has as many more holders. That was taken to call for new shards, which was wrong.
 
-Operators can remove the silent by an amendment, and `too_few_shares` says when that is due.
+**Fix,** on 2027-01-10. The proof need not be by counting. If a lot draws the further shards, a union bound shows that five make any 82 holders enough. See [extra shards](../extra-shards.md).
 
-**Test.** `TestAThirdOfTheFleetCannotStopDroppingBySilence` is expected to fail.
+**Tests.** `TestAThirdOfTheFleetCannotStopDroppingBySilence` was expected to fail, and passes. `TestHistoryOutlivesTheSilentAllLiarsAndAQuarter` is the loss that the first attempt caused.
+`TestCodedHistoryIsDroppedSafelyWhileAThirdIsSilent` runs the simulator, and `TestBlocksAreDroppedWhileAQuarterIsDown` real processes.

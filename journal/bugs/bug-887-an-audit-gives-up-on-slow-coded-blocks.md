@@ -19,9 +19,14 @@ A client's fetches of profiles and old headers now remember when all validators 
 **Tests.** `TestAnAuditWaitsForABlockThatEveryValidatorIsSlowToGather`, `TestAnAuditOutlastsAnySlownessAndMakesFewGather` and `TestFewAreAskedForOneThingWhenAllAreSlow` fail without the fix.
 `TestSilentLiarsDoNotProlongAnAuditOfABlockThatIsNotToBeHad` and `TestLiarsCannotMakeAFetchPatient` bound what liars gain.
 
-## Open: gateways that learn, and receipts
+## Gateways that learn, and receipts
 
-They succeed, but still make many validators gather the same shards. For one gateway to learn 10 MB, 19 validators fetched 92 MB. A receipt that took 3 s was asked of eight.
-A learner does not use those fetches. It follows two validators, replaces all of them after 1, 2 and 4 s without a block, and tries another every second.
-Making only those trials rarer gained nothing: 16 to 20 validators, in three runs. `TestALearnerMakesFewValidatorsGatherTheSameShards` is expected to fail.
-[A patch](../fewer-gatherers.patch) that also keeps the sources passes it, and the writer's other tests. With it, 9 and 15 real validators fetched 52 MB, and the gateway learnt in 22 and 25 s, against 26. It has not run in the simulator.
+They succeeded, but made many validators gather the same shards. For one gateway to learn 10 MB, 19 validators fetched 92 MB. A receipt that took 3 s was asked of eight.
+
+A learner follows two validators. It replaced all of them after 1, 2 and 4 s without a block, and tried another every second. Making only those trials rarer gained nothing: 16 to 20 validators, in three runs.
+It now also keeps its sources while they say that they have the block, for up to 15 s. Then 9 and 15 real validators fetched 52 MB, and the gateway learnt in 22 and 25 s, against 26. Two lying sources can hold a learner for that long.
+
+A reader of receipts now remembers when those of some age are slow everywhere, as the other fetches do. Twenty receipts of 1 to 3 s were asked of 94 to 169 validators, and are now of 40 at most. The first is still asked of up to eight.
+The first form of that made a modest caller wait 4 s behind a greedy one's queue, which an existing test showed. A memory for each caller did not mend it. So a read is patient only while no other caller has one under way.
+
+`TestALearnerMakesFewValidatorsGatherTheSameShards` and `TestOldReceiptsMakeFewValidatorsGatherAndHoldUpNoRecentOnes` fail without these.
