@@ -14,7 +14,7 @@ Of those, 319 may lie and 240 be lost. So any 82 validators must be able to deco
 | **Further shards of the same 240, drawn by lot** | 6/81 | The descriptors name them already, and any twin or whole block gives them |
 
 **Why five are enough.** Some 82 validators fall short only if 80 shards are all that they have. There are 2^216 such sets of shards. At most 320 validators have their own share in one, which gives 2^258 sets of 82.
-One validator's five extras all lie in the set with a chance of 2^-8.1, and all 82 validators' with 2^-664. The sum is 2^-190, where the rule asks for 2^-64. With four it is 2^-56.
+One validator's five extras all lie in the set with a chance of 2^-8.1, and all 82 validators' with 2^-665. The sum is 2^-190, where the rule asks for 2^-64. With four it is 2^-55.
 The lot depends only on the volume's number and the validator's ID, so nobody can steer it, and a move changes at most one extra.
 
 | Validators | Shards needed | Each keeps | Claims needed | Without extras |
