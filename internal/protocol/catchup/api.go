@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // DefaultMaxPace is what a good disk writes while it still syncs the write-ahead log promptly.
@@ -20,6 +21,8 @@ type Config struct {
 	Retention Retention
 	// Coded, if not nil, says how the validator's shares of coded history stand. Package shares keeps those.
 	Coded func() Coded
+	// Aside, if not nil, returns a block that fits from among the logs that the validator has given up, or nil. It may wait for the disk.
+	Aside func(height uint64, fits func(*proof.Block) bool) *proof.Block
 	// MaxPace caps fetching, in bytes a second. Old blocks cost more to check, and come slower.
 	MaxPace int
 	// Spare, if not nil, returns how many threads' time live work leaves for fetching, which is more than none.

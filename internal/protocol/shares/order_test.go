@@ -307,3 +307,40 @@ func TestMovedValidatorsOfAShrunkenFleetBecomeComplete(t *testing.T) {
 		})
 	}
 }
+
+// An order leaves a few validators with their shares, in a fleet so much smaller that most are moved. A third give no shard.
+func TestMovedValidatorsThatHaveTheLastShardsDoNotWaitForEachOther(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f := fleetOf(t, testnet.Shape{Committees: 4, Size: 4, Reserves: 24, EpochRounds: 10, Protocol: ledger.LatestProtocol})
+			f.run(20 * time.Second)
+			placed, kept, random := f.byPlace(), f.members[0].gone.Last, rand.New(rand.NewPCG(seed, 1241))
+			random.Shuffle(len(placed), func(i, j int) { placed[i], placed[j] = placed[j], placed[i] })
+			liars, stay := placed[:6], placed[6:20]
+			for _, m := range liars {
+				m.tell = noShards
+			}
+			for number := range stay[0].Volumes() {
+				held, left := map[uint16]bool{}, f.code.Needed+random.IntN(2)*random.IntN(f.code.Shards)
+				for _, i := range random.Perm(len(stay)) {
+					if index := stay[i].shares[number].Index; held[index] || len(held) == left {
+						delete(stay[i].shares, number)
+					} else {
+						held[index] = true
+					}
+				}
+			}
+			f.restartLog(placed[20:]...)
+			f.run(30 * time.Second)
+			for _, m := range stay {
+				if s := m.Status(); s.Unchecked > 0 || kept == 0 {
+					t.Fatalf("validator %d has %+v", m.id, s)
+				}
+			}
+			if !f.readsAll(stay[0], kept) {
+				t.Error("some kept blocks are not served")
+			}
+		})
+	}
+}

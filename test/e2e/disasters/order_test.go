@@ -300,7 +300,8 @@ func TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave(t *testi
 		archive.Start()
 		d.await(validators{archive}, "vote", func(s node.Status) bool { return s.Voting })
 		time.Sleep(time.Minute)
-		s := status(archive)
-		expected.Require(d.t, s.Complete, "a minute after it has rejoined, it lacks %d blocks that the others have pruned", s.MissingBlocks)
+		if s := status(archive); !s.Complete {
+			d.t.Errorf("a minute after it has rejoined, it lacks %d blocks that the others have pruned", s.MissingBlocks)
+		}
 	})
 }
