@@ -20,6 +20,6 @@ A survivor that is too old to wait for a seal under the order used to be sent to
 
 **Cost.** The cut needs room for one segment.
 
-**What remains.** A log that had parted from the order's below that header is still put aside whole. The guide says to import it.
-
-**Expected to fail.** `TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave` shows an only archive that puts aside blocks which both logs have.
+**A log that had parted below that header** is still put aside whole, since nothing at the start says where it parted. Its earlier blocks were then served by nobody until they were imported.
+Backfill now looks in each folder `given-up-N` before it asks a peer, and takes a block only if the one above names it. That needs room for those blocks twice, as fetching them did. Shares and profiles are not taken.
+`TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave` was expected to fail, and passes.
