@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
