@@ -537,3 +537,6 @@ The shared disk is the likely cause, and that was not proved. It costs CI about 
 A second reader found the tests, their limits and their cores the same, and ran the stage by itself. It is **less strict** in effect: CI no longer times receipts beside a busy disk.
 The same reader found `TestWatchingTheFullFleetIsCheap` as strict after [632](bugs/bug-632-a-count-ended-on-a-tick.md): its periods are 1 ns earlier, with the same limits.
 So are the mesh's tests after [633](bugs/bug-633-a-stopped-validators-port-was-taken.md), which changes only one validator's address.
+
+`TestSlowSealsDoNotLengthenTheWaitForALostSlot` froze two members, which mostly spoilt a header and lost no slot. So it timed a second try, and missed its 500 ms in 3 of 16 seeds whatever the fence did.
+The two now withhold only their committee's votes, and the limit is 400 ms. In 16 seeds a round waits 236 to 321 ms, and 636 to 712 ms without the rule that it tests.

@@ -222,11 +222,16 @@ func TestSlowSealsDoNotLengthenTheWaitForALostSlot(t *testing.T) {
 		h.paySteadily(4 * time.Second)
 		late = 0
 		h.paySteadily(700 * ms)
-		for _, m := range h.followers(h.random.IntN(h.shape.Committees))[:2] {
-			m.process.paused = true
+		for _, m := range h.followers(h.random.IntN(h.shape.Committees))[:2] { // they still commit what has its certificate
+			m.withhold(func(_ wire.Peer, message wire.Message) bool {
+				v, votes := message.(*wire.Vote)
+				return votes && v.Committee != proof.Fleet
+			})
 		}
-		if longest := h.paySteadily(1500 * ms); longest > 500*ms {
-			h.fail("a round has waited %v", longest)
+		var longest time.Duration
+		fenced := h.during("slot fenced", func() { longest = h.paySteadily(1500 * ms) })
+		if fenced == 0 || longest > 400*ms {
+			h.fail("%d slots were fenced, and a round has waited %v", fenced, longest)
 		}
 	})
 }
