@@ -97,3 +97,32 @@ func TestCreditDoesNotSlowAQuietProcessorsBurstInABusyLog(t *testing.T) {
 		t.Errorf("100,000 transfers take %v, and %v without credit", with, without)
 	}
 }
+
+// Whatever a quiet log offers can all come at once, and a quiet processor then waits behind it.
+func TestLongLinksRaiseNoCreditThatNobodyHasUsed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		playTimed(t, 1+seed, Shape{Committees: 4, Size: 4}, func(h *timed) {
+			var credit uint32
+			for _, m := range h.machines {
+				m.rewrite(func(_ wire.Peer, message wire.Message) wire.Message {
+					if c, ok := message.(*wire.Credit); ok {
+						credit = max(credit, c.Bytes)
+					}
+					return message
+				})
+			}
+			most := func(detour time.Duration) uint32 {
+				for _, m := range h.machines {
+					m.detour = detour
+				}
+				credit = 0
+				h.payFor(8*time.Second, 100)
+				return credit
+			}
+			if near, far := most(0), most(h.between(20*ms, 50*ms)); near == 0 || far > near*11/10 {
+				h.fail("a processor is offered %d bytes, and %d over long links", near, far)
+			}
+		})
+	}
+}

@@ -79,11 +79,13 @@ func (g *Gauge) Sealed(s *env.Summary) {
 
 // budget returns how many bytes may be on their way. A fleet that is slow for another reason than its load must not
 // throttle itself, so that is at least what full batches carry in a third of the way. Only signs of a queue make it less.
-// The way takes a span, or longer if even the quickest votes are slow.
+// The way takes a span, or longer if even the quickest votes are slow. That makes room only for a little more than the present rate, or a
+// sudden overload would fill all of a long way before anything showed a queue.
 func (g *Gauge) budget() float64 {
 	params := g.env.Params
-	way := min(max(g.span, phasesOnTheWay*g.pace.Phase()), mostSpans*g.span)
-	least := float64(params.BatchBytes) * float64(params.Wave) * float64(way/3) / float64(params.Round)
+	spans := min(max(float64(phasesOnTheWay*g.pace.Phase())/float64(g.span), 1), mostSpans)
+	usual := float64(params.BatchBytes) * float64(params.Wave) * float64(g.span/3) / float64(params.Round)
+	least := max(usual, min(usual, g.lately.all*5/4)*spans)
 	return max(least/min(g.pace.Strain(), mostStrain), g.lately.all) + g.delayed()
 }
 
