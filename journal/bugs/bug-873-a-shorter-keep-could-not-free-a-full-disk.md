@@ -18,11 +18,12 @@ A network that is founded under protocol 7 has a shard for every four validators
 
 **Cost.** That start goes by old claims. The fleet may have lost shares since, but the only other remedy was an empty folder.
 
-**What remains.** Genesis fixes the code, and an older network truly needs those claims, so the guide now gives its numbers. Pruning on archives' word still needs a running validator.
+**What remains.** Genesis fixes the code, and an older network truly needs those claims, so the guide now gives its numbers.
 
 **Read by a model that tested the fix.** `node import` and `node mark-restored` dropped blocks too, in the very disaster that makes old claims false. Only a start does so now.
 
 **A restored backup still went by its old claims.** A start now drops nothing while the folder has lost its votes, as every marked or copied one has. It never drops a block that a restart order has kept, and none at all until a checkpoint names that order.
 Three more cases of `TestAShorterKeepFreesAFullDisk` fail without that, and `TestOldClaimsCountOnlyAboveTheLastRestartOrder` has the rest. The cost is that such a disk, if it is full, must be enlarged. An intact folder that nobody marks in a disaster still cannot tell.
 
-**Expected to fail.** `TestArchivesFreeAFullDisk` shows a validator that names archives on a full disk, and exits.
+**Archives could not free a full disk either,** since only a running validator asked them. A start on a nearly full disk without coded history now asks them before its first write, by the same rule and with the rosters of its newest checkpoint.
+That can delay such a start by 10 s. `TestArchivesFreeAFullDisk` was expected to fail, and passes. `TestAFullDiskIsNotPrunedOnTheWordOfTooFewArchives` guards the rule.

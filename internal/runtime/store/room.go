@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/shares"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -53,10 +54,10 @@ func (h *shelf) shedReplaced(tome uint64) error {
 }
 
 // makeRoom comes before a start's first write. Only a running validator hears the claims by which it drops blocks, and none
-// can run on a full disk. So there it goes by the claims that it has heard before.
+// can run on a full disk. So there it goes by the claims that it has heard before. Without coded history it asks the archives.
 func (s *Store) makeRoom(keep time.Duration) error {
 	held := s.Checkpoints()
-	if _, scarce := s.root.room(); !scarce || keep == 0 || len(held) == 0 {
+	if _, scarce := s.root.room(); !scarce || keep == 0 && s.archived == nil || len(held) == 0 {
 		return nil
 	}
 	last, err := s.Block(held[len(held)-1].Last)
@@ -75,13 +76,18 @@ func (s *Store) makeRoom(keep time.Duration) error {
 		s.log.Warn("the disk is nearly full, but nothing is dropped: this folder may have been restored, and others' shares lost; enlarge the disk")
 		return s.Err()
 	}
-	span := shares.Expendable(s, last.Header.Time-int64(keep))
+	span := catchup.Span{First: 1}
+	if s.Volumes() == 0 && s.archived != nil {
+		span.Last = max(s.archived(s, newest), 1) - 1
+	} else if keep > 0 {
+		span = shares.Expendable(s, last.Header.Time-int64(keep))
+	}
 	span.First = max(span.First, first)
 	doomed := s.blocks.between(span.First, min(span.Last+1, held[0].First))
 	if span.First > span.Last || len(doomed) == 0 {
 		return nil
 	}
-	s.log.Warn("the disk is full, so whole blocks that were shown to be safely coded are dropped", "first", span.First, "last", span.Last)
+	s.log.Warn("the disk is full, so whole blocks that were shown to be safely coded, or archived, are dropped", "first", span.First, "last", span.Last)
 	return s.fail(cmp.Or(s.blocks.prune(doomed), s.blocks.dir.sync()))
 }
 

@@ -40,6 +40,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wal"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/disk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/spare"
@@ -70,6 +71,9 @@ type Options struct {
 	Prepare func(balances [][]int64)
 	// KeepsWhole, unless it is zero, is for how long coded blocks must stay whole. A start on a full disk deletes older ones.
 	KeepsWhole time.Duration
+	// Archived, if not nil, is asked by a start on a full disk, with the newest checkpoint. It returns the height below which enough
+	// archives have just shown the blocks.
+	Archived func(catchup.Disk, *chain.Manifest) (below uint64)
 	// Budget paces the scrub. By default the store has one of its own.
 	Budget *spare.Budget
 }
@@ -86,6 +90,7 @@ type Store struct {
 
 	prepare    func(balances [][]int64)
 	keepsWhole time.Duration
+	archived   func(catchup.Disk, *chain.Manifest) uint64
 	lock       io.Closer
 	root       folder
 	network    mark
@@ -149,7 +154,7 @@ func newStore(options Options) *Store {
 	held := &holdings{
 		log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), segmentBytes: min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes),
 	}
-	s := &Store{holdings: held, keepsWhole: options.KeepsWhole, journal: journal{holdings: held, segmentSpan: options.SegmentSpan}}
+	s := &Store{holdings: held, keepsWhole: options.KeepsWhole, archived: options.Archived, journal: journal{holdings: held, segmentSpan: options.SegmentSpan}}
 	s.stower.holdings, s.stower.votes = held, &s.journal
 	s.scrubber.holdings, s.scrubber.flush = held, s.Flush
 	s.stopped, s.onStop = make(chan struct{}), s.queue.wake

@@ -13,14 +13,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testdisk"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 )
 
 // A network of four has no coded history. A validator's disk fills, and its operator then names two archives.
-func TestArchivesFreeAFullDisk(t *testing.T) {
+func TestArchivesFreeAFullDisk(t *testing.T) { nameArchivesOnAFullDisk(t, false) }
+
+func TestAFullDiskIsNotPrunedOnTheWordOfTooFewArchives(t *testing.T) {
+	nameArchivesOnAFullDisk(t, true)
+}
+
+func nameArchivesOnAFullDisk(t *testing.T, oneIsDown bool) {
 	if !testdisk.MayMount(t) {
 		return
 	}
@@ -48,13 +53,21 @@ func TestArchivesFreeAFullDisk(t *testing.T) {
 		d.must(err)
 		setup, err := settings.Resolve()
 		d.must(err)
+		before, _ := filepath.Glob(filepath.Join(v.DataDir, "log", "*.journal"))
+		if oneIsDown {
+			d.Validators[1].Stop()
+		}
 		ctx, cancel := context.WithTimeout(d.t.Context(), 20*time.Second)
 		defer cancel()
 		err = node.Run(ctx, setup, node.Options{Log: slog.New(slog.DiscardHandler), Dial: v.Dial, Listen: v.Listen})
-		if ctx.Err() == nil && !errors.Is(err, syscall.ENOSPC) {
-			d.t.Fatal(err)
+		if oneIsDown {
+			if after, _ := filepath.Glob(filepath.Join(v.DataDir, "log", "*.journal")); !errors.Is(err, syscall.ENOSPC) || len(after) < max(len(before), 2) {
+				d.t.Errorf("it ends with %v, and has %d of %d segments", err, len(after), len(before))
+			}
+			return
+		} else if ctx.Err() == nil {
+			d.t.Fatalf("it ends with: %v", err)
 		}
-		expected.Require(d.t, ctx.Err() != nil, "it ends with: %v", err)
 
 		d.must(os.Remove(filler))
 		v.Start()
