@@ -26,4 +26,9 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **What remains.** If no disk has the descriptors, coding still ends at the hole. A liar can keep the fleet from agreeing on them, and can forge those at the hole's two ends.
 If the only holder of the blocks is away meanwhile, it keeps them unless the forger knew them too.
 
+**The attempt.** In [a patch](../inventing-a-crossing.patch), a keeper that stays stranded names everything up to the order as one volume, whose shards nobody has. All make the same one, and the expected failure then passes.
+But the later volumes take the numbers of the lost ones. Three late disks that had all 86 lost blocks between them took the fleet's chain, and had none 30 s later. And once every block had been imported, no validator became `complete`.
+Today both cases heal, as `TestLateDisksBringBackAStretchThatWasLostWithItsDescriptors` and `TestImportedBlocksHealAStretchThatWasLostWithItsDescriptors` show. No keeper can tell a disk that is late from one that is gone.
+So a fix needs two chains side by side on each shelf, or operators' word that the stretch is lost for good. Neither was built.
+
 **Expected to fail.** `TestCodingGoesOnAboveAStretchThatIsLostWithItsDescriptors` shows that coding ends at a hole whose descriptors no disk has.
