@@ -9,6 +9,9 @@ import (
 
 // History is a caller's own record of the feed: every entry after Floor and up to Position that moved the processor's money, or began or ended
 // one of its holds, as News.Update.EachWithCredits gives it. Its methods may be called concurrently.
+//
+// It may also have a method ReturnsFloor() uint64, which gives a lower position after which ReturnsOf has the Position, accounts and Amount of every
+// posted return. The return of a payment after that is then judged without reading the log.
 type History interface {
 	Floor() uint64
 	Position() uint64

@@ -153,13 +153,20 @@ func (c *Judge) historyFloor() uint64 {
 	return c.options.History.Floor()
 }
 
+// returnsFloor is historyFloor for History.ReturnsOf.
+func (c *Judge) returnsFloor() uint64 {
+	if h, keepsMore := c.options.History.(interface{ ReturnsFloor() uint64 }); keepsMore {
+		return h.ReturnsFloor()
+	}
+	return c.historyFloor()
+}
+
 // judge is IsReturn. Unless it may read old blocks, it gives ErrUnchecked where it would have to.
 func (c *Judge) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (bool, error) {
 	if !mayBeReturn(l) {
 		return false, nil
 	}
-	floor := c.historyFloor()
-	r := c.verdicts.of(l.Returns, floor)
+	r := c.verdicts.of(l.Returns, c.historyFloor())
 	for {
 		c.verdicts.mu.Lock()
 		known := *r
@@ -171,7 +178,7 @@ func (c *Judge) judge(ctx context.Context, l *ledger.Logged, mayRead bool) (bool
 			return found, nil
 		case c.verdicts.isGone(l.Returns):
 			return false, fmt.Errorf("%w: the log since position %d", ErrGone, l.Returns)
-		case !mayRead && (known.through == 0 && !c.archive.knowsEntry(l.Returns) || known.through != 0 && known.through < floor):
+		case !mayRead && (known.through == 0 && !c.archive.knowsEntry(l.Returns) || known.through != 0 && known.through < c.returnsFloor()):
 			return false, ErrUnchecked
 		case ctx.Err() != nil:
 			err = ctx.Err()
@@ -280,8 +287,8 @@ func (c *Judge) readReturns(ctx context.Context, r *returned, l *ledger.Logged, 
 
 func (c *Judge) returnsOf(ctx context.Context, l *ledger.Logged, after uint64) (named []ledger.Logged, through uint64, err error) {
 	payment, position := l.Returns, l.Position
-	if h := c.options.History; h != nil && h.Floor() <= after {
-		if named, through, err = h.ReturnsOf(payment, after); err != nil || through > after {
+	if c.returnsFloor() <= after {
+		if named, through, err = c.options.History.ReturnsOf(payment, after); err != nil || through > after {
 			return named, through, err
 		}
 	}

@@ -56,10 +56,20 @@ func (s *Store) forget() {
 	}
 	if first > 0 {
 		old := v.segments[:first]
+		s.old.take(old)
+		s.old.adding.Wait()
 		s.raiseFloor(v.segments[first].From, v.lullAfter(first))
 		v.segments = slices.Clone(v.segments[first:])
 		s.publish()
 		s.folder.Remove(partsOf(old)...)
+		var room int64
+		for _, segment := range v.segments {
+			room += segment.Size
+		}
+		s.old.tidy(v.floor, room)
+	}
+	if len(v.segments) > 0 { // those that will be forgotten next, so that nothing need wait for them then
+		s.old.take(v.segments[:1+slices.IndexFunc(v.segments[1:], func(s *segment) bool { return s.balances > 0 })])
 	}
 	old := v.runs[:sort.Search(len(v.runs), func(i int) bool { return v.runs[i].To.Height > v.floor.Height })]
 	if s.keepUndated {

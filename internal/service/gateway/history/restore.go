@@ -74,7 +74,9 @@ func (s *Store) restore(chain, damaged []*logcache.Part) error {
 		err := s.load(chain)
 		damage, found := errors.AsType[*logcache.Damage](err)
 		if !found || starting && logcache.IsUnread(err) {
-			s.publish()
+			if s.publish(); err == nil && s.old != nil {
+				s.old.fit(&s.next)
+			}
 			return err
 		}
 		damaged = []*logcache.Part{damage.Part}
