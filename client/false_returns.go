@@ -140,5 +140,7 @@ func (c *Judge) PrepareReturn(ctx context.Context, l *ledger.Logged, patience ti
 		return atHand()
 	case <-time.After(patience):
 		return false
+	case <-ctx.Done():
+		return false
 	}
 }

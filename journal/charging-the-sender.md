@@ -32,7 +32,7 @@ Behind 2,000 messages that take 30 ms each, another payer's 2,000 are made withi
 **Left.**
 
 - 115: `after` is defined as the log's order, so nothing can pass a backlog there. A cursor can.
-- In one order, a *true* return of an old payment still makes all later events wait for its reading (130), and so do returns of pruned payments, for a round trip to each 128.
+- In one order, a *true* return of an old payment still makes all later events wait for its receipt, and for the log since if the gateway [lacks its returns](bugs/bug-291-false-returns-hold-up-events.md), and so do returns of pruned payments, for a round trip to each 128.
 - `TestFalseReturnsCannotHaveEveryOldBlockRead` asks `IsReturn` for verdicts without reading, and the part "in all" of `TestAMirrorTakesLittleMemoryForAHold` allows 7 bytes for a hold. Both are unchanged, and still expected to fail.
 
 **Tests.** `TestFalseReturnsCostOnlyTheirSender` runs whole gateways. `TestASendersFalseReturnsHaveOnlySoManyBlocksRead`, `TestEachSendersReturnsAreJudgedInItsOwnLane`,

@@ -487,7 +487,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1124: validators that an order had removed ruled that order out](bug-1124-removed-validators-rule-out-their-order.md)
 - [881: the room for memos keeps a processor below its peak (partly open)](bug-881-memos-cap-a-processor.md)
 - [882: one payer's large file made others' instant payments time out](bug-882-a-large-file-hides-other-payers.md)
-- [883: false returns hold up a payee's events, without a horizon too (open)](bug-883-false-returns-hold-up-any-gateway.md)
+- [883: false returns hold up a payee's events, without a horizon too](bug-883-false-returns-hold-up-any-gateway.md)
 - [891: under the instant preset, one payer can stop a payee's own payments](bug-891-a-flood-holds-up-its-payee.md)
 - [894: two files of one restart order split the fleet (partly open)](bug-894-two-files-of-one-order.md)
 - [116: a repair left most of its budget unused](bug-116-a-repair-leaves-its-budget-unused.md)
@@ -531,3 +531,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1360: validators' clocks that drifted ahead together were never doubted](bug-1360-clocks-drifted-ahead-together.md)
 - [1361: a writer that a standby had replaced consented to a second log (partly open)](bug-1361-a-replaced-writer-consented.md)
 - [1362: an old restart order that was given again sealed a second log](bug-1362-an-old-order-was-begun-again.md)
+- [1320: one payer's queue beyond the horizon ends a whole cursor (open)](bug-1320-one-payers-queue-ends-a-cursor.md)
+- [1321: a cursor waited for the old payments that another payer named](bug-1321-a-cursor-waited-for-anothers-old-payment.md)

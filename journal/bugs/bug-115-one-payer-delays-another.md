@@ -27,6 +27,11 @@ and a payment behind 96,000 others takes 96,000 round trips.
 
 It was not kept. A payee that tells messages apart by `Tidewater-Position` would credit that payment twice, and leaving out the second delivery loses it if the first answer is lost.
 
+**Why no other attempt can work.** The guide of 5151f1b8 says that `after` "fetches strictly in the log's order, so a backlog then delays everyone behind it", and its own examples fetch one known message with `after=$((AT - 1))`.
+So for every position p of a message, the answer to `after=p-1` must be that message. A fetcher that has just been given p-1 asks exactly that, and the gateway cannot tell the two apart.
+By induction, a fetcher is given every message of a backlog before any later one, whatever the gateway remembers. Only a smaller backlog or a faster fetcher helps.
+A page of `limit=1000` is the faster fetcher, and one that takes 3,000 a second needs a payer held to less than that, which is under an average processor's share of the peak.
+
 **Test.** `TestInstantPayments`, part "commands". The part "after" of `TestOnePayersHoldsDoNotDelayAnothersMessage` is expected to fail.
 
 **Cost.** None.

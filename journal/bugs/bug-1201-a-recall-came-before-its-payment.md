@@ -15,4 +15,6 @@ Another gateway then accepted the hold, and the payment came after its recall. A
 
 **Cost.** A recall of a sound hold can wait behind its payer's earlier misdirected ones to the same account, for up to twice the time limit.
 
-**What remains.** A recall does not wait for a hold that lasts over twice the time limit, which no gateway makes of a message. It could wait for a month, and hide the recall while that could still stop the payment. With `after`, such a payment can be missed altogether, which is [821](bug-821-a-cursor-passed-a-payment-that-was-then-paid.md).
+**Long holds.** At first a recall did not wait for a hold that lasts over twice the time limit, since the payer's other recalls would have waited behind it for a month. Such a recall now gets a siding to itself, which the cursor marks by its number.
+One that has joined a shared siding is set apart when it comes to the front. `TestARecallWaitsForALongHoldAndKeepsNoOtherWaiting` draws both kinds of hold and their recalls, and fails without that.
+Each such recall takes one of its payer's 16 places until the hold ends. With `after`, the payment can be missed altogether, which is [821](bug-821-a-cursor-passed-a-payment-that-was-then-paid.md).

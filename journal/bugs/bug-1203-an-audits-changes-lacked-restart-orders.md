@@ -13,3 +13,4 @@ Date: 2027-01-10. Commit: 127d855b. Status: current.
 **Cost.** Such a row has no processor.
 
 **What remains.** An order of protocol 6 still has no rows. 5151f1b8 may have exported the log around one, and an export that it began must go on to equal a fresh one.
+`TestChangesShowWhatAnOrderOfProtocol6PutsInForce` is expected to fail.

@@ -1,4 +1,4 @@
-# 883: false returns hold up a payee's events, without a horizon too (open)
+# 883: false returns hold up a payee's events, without a horizon too
 
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
@@ -13,7 +13,7 @@ So a stream carries about 50,000 a second. The allowance of [291](bug-291-false-
 
 The end of a hold read its hold in the same way.
 
-**Fix, in part.** A gateway reads all that a page of events names in one pass, on up to eight goroutines (`history/search.go`), and clears the returns that this refutes. The rest, and those of a Go feed, are judged side by side (`client/verdicts.go`). No verdict changes.
+**First fix.** A gateway reads all that a page of events names in one pass, on up to eight goroutines (`history/search.go`), and clears the returns that this refutes. The rest, and those of a Go feed, are judged side by side (`client/verdicts.go`). No verdict changes.
 
 A stream that reads a million events from files, on three cores, three times each:
 
@@ -26,16 +26,29 @@ A stream that reads a million events from files, on three cores, three times eac
 I expected the goroutines alone to be enough. They gained a fifth, since most of a look-up is opening a file and reading its directory.
 The finder's script, with all its programs on three cores, had events 3.9 and 4.5 s late. It allows 5 s, but the delay still grew.
 
-**Status: open,** above about 80,000 a second for each core that a stream can have. A quota admits 450,000. In a history of many files a page's positions share no file, and each costs what it did.
+That left it open above about 80,000 a second for each core that a stream can have, where a quota admitted 450,000. In a history of many files a page's positions share no file, and a true return also searches the index.
+
+**Fix.** From protocol 7 on, a quota counts a bundle as at least 768 bytes of work for each return (`Bundle.WorkUnder`). So the usual one admits 25,600 a second, and that of the instant preset four times as many.
+768 is the most with which the longest chain still fits in every quota. The greater of the two works counts, and not their sum, so a bundle in which one entry in 32 is a return costs what it did.
+
+| At the switch | What happens |
+|---|---|
+| A writer has bundles under way | It cuts at 64 returns or one chain under every protocol, so each fits |
+| A leader is a seal behind its members | It counts the new way as soon as the switch is logged, and members only once that is in force |
+| A member watches a liar's bundle that no longer fits | It drops it, or it would depose each leader in turn. A lowered quota had the same flaw, though one bundle always fitted |
 
 | Not chosen | Why |
 |---|---|
 | Keep in memory a sieve of the payments that were made to each sender | It holds hours of a busy payer, and a liar then names older positions |
 | Apply the allowance without a horizon too | Such a gateway promises to check every return |
-
-**The fix to try.** Have a quota count a return as the work of a look-up. That changes `Bundle.Work` and how writers cut bundles, and so takes a protocol.
+| Give returns beyond a rate the outcome `over_quota` | A sound file of refunds would fail, where it now waits |
+| Allow a bundle one return for each kilobyte of its work | No committee's rule would change, but a file of refunds would cost every validator a signature for each four |
 
 **Test.** `TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome` and `TestAPageOfScatteredPositionsOpensFewFiles` fail without the fix. `TestReturnsThatAreJudgedSideBySideGetTheVerdictsOfTheLogsOrder` and `TestEventsAtManyPositionsAreThoseAtEach` draw their cases.
-`TestTwoCoresScreenAWholeQuotaOfFalseReturns` is expected to fail.
+`TestTwoCoresScreenAWholeQuotaOfFalseReturns` had the old quota's 450,000 written in, and now works the rate out from the rules.
+`TestAQuotaCountsReturnsHoweverTheyAreBundled` and `TestReturnsAreBundledWithinTheQuotaAndFillMostOfIt` draw their bundles. `TestReturnsFillAQuotaFromProtocol7On`, `TestALeaderCountsReturnsOnceTheSwitchIsLogged` and `TestNoLeaderOwesABundleThatASwitchHasPutOverTheQuota` have the validators' part.
 
-**Cost.** A true return's payment is read once more. A client keeps up to 66,000 verdicts for its readers.
+**What I broke.** The writer first marked a return on its queue's copy of a waiter, and three places compared whole waiters. For half an hour, a return that was withdrawn, forwarded or overtaken by a rival crashed the client or got no answer.
+The simulator found that. Waiters can no longer be compared so, and `TestWithdrawnEntriesAreLoggedOnlyForOthers` has returns too.
+
+**Cost.** A processor's returns beyond 25,600 a second queue, and its other payments behind them. A network of protocol 6 is not protected. A true return's payment is read once more. A client keeps up to 66,000 verdicts for its readers.

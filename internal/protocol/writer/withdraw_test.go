@@ -9,16 +9,27 @@ import (
 )
 
 func TestWithdrawnEntriesAreLoggedOnlyForOthers(t *testing.T) {
+	t.Run("payments", func(t *testing.T) { withdrawSome(t, 0) })
+	t.Run("returns", func(t *testing.T) { withdrawSome(t, 1) })
+}
+
+func withdrawSome(t *testing.T, returns uint64) {
+	marked := func(entries ...ledger.Entry) []ledger.Entry {
+		for i := range entries {
+			entries[i].Returns = returns
+		}
+		return entries
+	}
 	w := newWorld(t, testnet.Shape{})
 	key := &distantKey{Signer: w.Network.Processors[0], down: true}
 	u := w.start(func(c *Config) { c.Key = key })
 	u.reach(Standby)
 	withdrawn := map[uint64]bool{}
 	for range 2 {
-		u.submit(append(chainOf(1, 2), pay(3, 1), pay(4, 1))...)
+		u.submit(marked(append(chainOf(1, 2), pay(3, 1), pay(4, 1))...)...)
 		withdrawn[u.requests] = true
 	}
-	others := u.submit(pay(2, 7), pay(4, 1), pay(5, 1))
+	others := u.submit(marked(pay(2, 7), pay(4, 1), pay(5, 1))...)
 	u.submit(pay(3, 7)) // other contents do not keep the first
 	w.run(time.Second)
 	u.Withdraw(withdrawn)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -87,4 +88,27 @@ func TestChangesShowWhatARestartOrderPutsInForce(t *testing.T) {
 	if got := read(t, resumed.Files.Changes); got != read(t, fresh.Files.Changes) {
 		t.Errorf("a resumed audit gives %q", got)
 	}
+}
+
+func TestChangesShowWhatAnOrderOfProtocol6PutsInForce(t *testing.T) {
+	first := testnet.New(testnet.Shape{Committees: 1, Size: 4, Protocol: ledger.Protocol6}).Sealer()
+	first.Seal()
+	s := first.Backup(1)
+	last := &s.State.Head().Header
+	order := ledger.Amendment{
+		Restart:     ledger.Restart{Height: last.Height, Position: last.Position, Header: last.Hash()},
+		Suspensions: []ledger.Suspension{{Processor: 1, Suspended: true}},
+	}
+	if err := s.State.Obey(s.Network.Amended(s.State.Books().Pending, order)); err != nil {
+		t.Fatal(err)
+	}
+	s.Seal(s.Writer(0).Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(2)}))
+	o := options(s)
+	o.Files.Changes = filepath.Join(t.TempDir(), "changes.csv")
+	run(t, o)
+	rows := read(t, o.Files.Changes)
+	if !strings.Contains(rows, ",open,") || !s.State.Roster().Suspended(1) {
+		t.Fatalf("the log is not as planned, and gives %q", rows)
+	}
+	expected.Require(t, strings.Contains(rows, "suspensions"), "it gives %q", rows)
 }

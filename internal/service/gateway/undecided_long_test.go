@@ -13,9 +13,13 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/memos"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -175,18 +179,32 @@ func TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t 
 	}
 }
 
+// Behind the hold comes a payment that needs no answer, one that another program answers, or one that waits for this one's.
 func TestAFetchByPositionGivesAHoldThatIsAcceptedLate(t *testing.T) {
-	simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
-		b, _, reader := twoDirectories(t, n)
-		f := &follower{Caller: reader, query: "after", from: "0"}
-		hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString()))))
-		behind := pay(t, b.payer, transfer(1, "0:1", "1:1", 1))[0].Position
-		f.drain(t, "7s")
-		want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
-		f.drain(t, "1s")
-		want(t, "whether the later payment is given", slices.Contains(f.given, behind), true)
-		expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
-	})
+	for _, behind := range []string{"a transfer", "an answered hold", "an open hold"} {
+		t.Run(behind, func(t *testing.T) {
+			simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+				b, _, reader := twoDirectories(t, n)
+				f, later := &follower{Caller: reader, query: "after", from: "0"}, transfer(1, "0:1", "1:1", 1)
+				hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString()))))
+				if behind != "a transfer" {
+					later.HoldUntil = time.Now().Add(20 * time.Second)
+				}
+				position := pay(t, b.payer, later)[0].Position
+				if behind == "an answered hold" {
+					resolve(t, b.payee, answerTo(2, position, api.Accept))
+				}
+				f.drain(t, "7s")
+				if behind == "an open hold" {
+					want(t, "whether the open hold is given in time", slices.Contains(f.given, position), true)
+				}
+				want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
+				f.drain(t, "1s")
+				want(t, "whether the later payment is given", slices.Contains(f.given, position), true)
+				expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
+			})
+		})
+	}
 }
 
 func TestAHoldThatWasAcceptedInJSONKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t *testing.T) {
@@ -274,6 +292,74 @@ func TestARecallNeverComesBeforeItsPayment(t *testing.T) {
 					}
 				}
 				want(t, "whether "+cursor+" is a position again", strings.Contains(cursor, "-"), false)
+			})
+		})
+	}
+}
+
+// A payer's own program makes holds of an hour among those of the time limit, and recalls both kinds.
+func TestARecallWaitsForALongHoldAndKeepsNoOtherWaiting(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+				b, _, reader := twoDirectories(t, n)
+				random, payer, scheme := rand.New(rand.NewPCG(seed, 1201)), n.Client(0, client.Options{}), iso20022.SchemeOf(n.Genesis)
+				keyring := memos.Keyring{Network: n.Genesis.Hash(), Own: payer.OwnMemoKeys, Known: payer.MemoKeysAt}
+				scheme.Directory = iso20022.Directory{"HARBNL2A": testnet.Account("0:90"), "QUAYIE2D": testnet.Account("1:90")}
+				must(t, payer.AwaitPresentMemoKeys(t.Context()))
+				commit := func(e ledger.Entry, text []byte) uint64 {
+					e.Key, e.From, e.To = client.NewKey(), testnet.Account("0:90"), testnet.Account("1:90")
+					keyring.Encrypt(&e, 1, text, nil)
+					results, err := payer.Commit(t.Context(), e)
+					must(t, err)
+					want(t, "whether it has taken effect", results[0].Outcome.Succeeded(), true)
+					return results[0].Position
+				}
+				cursor, recalls := "0", map[uint64]uint64{}
+				var given, long, brief []uint64
+				drain := func(wait string) {
+					for status := http.StatusOK; status == http.StatusOK; {
+						answer, text := send(t, reader, "GET", fmt.Sprint(messages, "?wait=", wait, "&cursor=", cursor), nil)
+						if status, cursor = answer.StatusCode, answer.Header.Get("Tidewater-Cursor"); status == http.StatusOK {
+							given = append(given, document(tag("ClrSysRef", answer.Header.Get("Tidewater-Position"))).position())
+						} else if status != http.StatusNoContent {
+							t.Fatal(text)
+						}
+					}
+				}
+				for step := range 16 {
+					if step < 2 || random.IntN(3) == 0 {
+						m, _ := scheme.Read([]byte(pacs008(routedCredit(tag("UETR", uuid.NewString())))), time.Now())
+						holds, lasts := &brief, 30*time.Second
+						if step%2 == 0 {
+							holds, lasts = &long, time.Hour
+						}
+						*holds = append(*holds, commit(ledger.Entry{Amount: 1, HoldUntil: time.Now().Add(lasts).UnixNano()}, m.Transactions[0].Details.Encode()))
+					} else {
+						all := slices.Concat(long, brief)
+						hold := all[random.IntN(len(all))]
+						recalls[commit(ledger.Entry{Reference: fmt.Sprint("recall of ", hold)}, []byte("x"))] = hold
+					}
+					time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
+					drain("100ms")
+				}
+				drain("35s")
+				early := len(given)
+				for recall, hold := range recalls {
+					want(t, fmt.Sprint("whether the recall of ", hold, " is given while ", long, " are open"), slices.Contains(given, recall), !slices.Contains(long, hold))
+				}
+				for _, hold := range long {
+					resolve(t, b.payee, answerTo(hold, hold, api.Accept))
+					drain("1s")
+				}
+				for recall, hold := range recalls {
+					if slices.Contains(long, hold) && slices.Index(given, recall) <= slices.Index(given, hold) {
+						t.Errorf("%v lacks the recall at %d after its payment at %d", given, recall, hold)
+					}
+				}
+				if len(given) != len(recalls)+len(long) || early == 0 || len(given) == early+len(long) || strings.Contains(cursor, "-") {
+					t.Errorf("of %d recalls and %d payments it has given %v, and come to %s", len(recalls), len(long), given, cursor)
+				}
 			})
 		})
 	}

@@ -23,15 +23,41 @@ const (
 
 // turnClock times the turns of one call.
 type turnClock struct {
-	// prepare is client.Client.PrepareReturn.
+	// prepare is Service.prepare.
 	prepare     func(context.Context, *ledger.Logged, time.Duration) bool
 	inOrder     bool                                 // the call has no cursor, so there are no turns
 	used        map[ledger.ProcessorID]time.Duration // in this page
 	first       *ledger.ProcessorID                  // in line, as this page began
 	ended       int                                  // turns, in all pages of the call
+	inVain      [ledger.MaxProcessors + 1]bool       // by book: one of those was that payer's
 	idle        bool                                 // every payer has had a turn in vain, so waiting for one delays no other
 	stopped     map[ledger.ProcessorID]bool          // at an undecided hold, until the log moves
 	firstPassed uint64                               // the position of the first such hold that a call without a cursor has gone past
+	pressing    uint64                               // that of a later one that such a call may not keep waiting
+}
+
+// prepare reports whether a message can be made without validators, and otherwise has what it names read in the background. It waits
+// for that for up to some time, and only until the log has news, which may be another payer's message.
+func (s *Service) prepare(ctx context.Context, e *ledger.Logged, patience time.Duration) bool {
+	named := e.Returns
+	if e.IsNotice() {
+		c, _ := iso20022.CaseOf(e.Reference)
+		named = c.Payment
+	}
+	if named == 0 || named > s.History.Floor() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	go func(seen uint64) {
+		defer cancel()
+		_ = s.History.Await(ctx, seen+1) // either way, the wait is over
+	}(s.History.Position())
+	if !e.IsNotice() {
+		return s.Client.PrepareReturn(ctx, e, patience)
+	}
+	_, err := s.Client.EntryAt(ctx, named)
+	return (err == nil || !errors.Is(err, ctx.Err())) && s.Client.PrepareReturn(ctx, e, patience)
 }
 
 // hasWork reports whether a cursor has a queue that can go on without news from the log.
@@ -69,7 +95,7 @@ func (t *turnClock) admits(ctx context.Context, e *history.Event) bool {
 	if left > 0 && (t.idle && ctx.Err() != nil || t.prepare(context.WithoutCancel(ctx), e, patience)) {
 		return true
 	}
-	t.ended++
+	t.ended, t.inVain[e.Processor.Book()] = t.ended+1, true
 	return false
 }
 
@@ -80,6 +106,7 @@ func (t *turnClock) admits(ctx context.Context, e *history.Event) bool {
 func (t *turnClock) each(ctx context.Context, c *cursor, rest []history.Event, makeMessage func(*history.Event) (given bool, err error)) error {
 	var failed []ledger.ProcessorID
 	defer func() { c.putFirst(failed) }()
+	t.idle = t.idle && !slices.ContainsFunc(rest, func(e history.Event) bool { return !t.inVain[e.Processor.Book()] }) // one may have just come
 	for empty := true; len(rest) > 0; {
 		e, began := &rest[0], time.Now()
 		if !t.inOrder && !t.admits(ctx, e) {

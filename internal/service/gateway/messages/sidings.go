@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,12 +17,16 @@ import (
 // while, which keeps the order in most cases, and then puts the hold on a siding. Every later hold that takes the same route joins it
 // there, whatever a gateway thinks of that one. So one position stands for any number of them, and means the same at every gateway.
 //
-// A recall must not come before its payment. So one that may be of a hold on a siding gets a siding too, behind all those of holds.
+// A recall must not come before its payment. So one that may be of a hold on a siding gets a siding too, behind all those of holds. If
+// that hold has a siding to itself, it may be open for a month, and so the recall has one to itself too.
 
 // siding is a hold, and the later ones of its route that the cursor has reached.
 type siding struct {
 	first uint64
-	route route // which is read again in each call
+	alone bool // it has only one recall
+	// These are read again in each call.
+	route   route
+	recalls uint64 // the payment that the first does
 }
 
 // route is all by which holds are found misdirected.
@@ -61,17 +66,43 @@ func recalled(e *history.Event) uint64 {
 	return 0
 }
 
-// messageInPlace is messageOf, but a recall is undecided while its payment may be on a siding. It waits for no hold that has a
-// siding to itself, which can be open for a month.
+// messageInPlace is messageOf, but a recall is undecided while its payment may be on a siding.
 func (s *Service) messageInPlace(ctx, overtime context.Context, c *cursor, e *history.Event) ([]byte, error) {
-	payment := recalled(e)
-	if slices.ContainsFunc(c.sidings, func(on siding) bool {
-		r := &on.route
-		return on.first <= payment && r.shared && !r.recall && r.payer == e.Processor && r.to == e.To
-	}) {
+	if c.awaitedBy(recalled(e), e.Processor, e.To) != nil {
 		return nil, errUndecided
 	}
 	return s.messageOf(ctx, overtime, e)
+}
+
+// awaitedBy returns a siding that may have the payment of a payer's recall to an account, or nil. One that has only that hold comes first.
+func (c *cursor) awaitedBy(payment uint64, payer ledger.ProcessorID, to ledger.Account) (found *siding) {
+	for i, on := range c.sidings {
+		switch r := &on.route; {
+		case r.recall || r.payer != payer || r.to != to:
+		case !r.shared && on.first == payment:
+			return &c.sidings[i]
+		case r.shared && on.first <= payment:
+			found = &c.sidings[i]
+		}
+	}
+	return found
+}
+
+// waitsLong reports whether the first of a siding recalls a hold that has a siding to itself.
+func (c *cursor) waitsLong(on *siding) bool {
+	hold := c.awaitedBy(on.recalls, on.route.payer, on.route.to)
+	return hold != nil && !hold.route.shared
+}
+
+func (c *cursor) hasSidingFor(payer ledger.ProcessorID) bool {
+	others := slices.DeleteFunc(slices.Clone(c.sidings), func(on siding) bool { return on.route.payer == payer })
+	return len(c.sidings) < maxSidings && len(c.sidings)-len(others) < maxSidings/2
+}
+
+// apart returns a siding for only the first recall of one.
+func (on siding) apart() siding {
+	on.alone, on.route.shared = true, false
+	return on
 }
 
 func (s *Service) follows(e *history.Event, on *siding) bool {
@@ -83,26 +114,59 @@ func (s *Service) isOnSiding(c *cursor, e *history.Event) bool {
 	return slices.ContainsFunc(c.sidings, func(on siding) bool { return s.follows(e, &on) })
 }
 
-// goesPast reports whether a call may leave an undecided hold behind. One without a cursor has no sidings, so it waits for longer.
+// goesPast reports whether a call may leave an undecided hold behind.
 func (s *Service) goesPast(c *cursor, clock *turnClock, e *history.Event) bool {
-	age := time.Duration(s.History.Cursor().Time - e.Time)
 	if clock.inOrder {
-		past := age > s.scheme.TimeLimit/4
+		past := s.mustPass(clock, e)
 		if past {
 			clock.firstPassed = cmp.Or(clock.firstPassed, e.Position)
 		}
 		return past
 	}
-	others := slices.DeleteFunc(slices.Clone(c.sidings), func(on siding) bool { return on.route.payer == e.Processor })
-	if age <= s.scheme.TimeLimit/10 || len(c.sidings) >= maxSidings || len(c.sidings)-len(others) >= maxSidings/2 {
+	if time.Duration(s.History.Cursor().Time-e.Time) <= s.scheme.TimeLimit/10 || !c.hasSidingFor(e.Processor) {
 		return false
 	}
-	added, at := siding{e.Position, s.routeOf(e)}, slices.IndexFunc(c.sidings, func(on siding) bool { return on.route.recall })
+	added := siding{first: e.Position, route: s.routeOf(e), recalls: recalled(e)}
+	if c.waitsLong(&added) {
+		added = added.apart()
+	}
+	at := slices.IndexFunc(c.sidings, func(on siding) bool { return on.route.recall })
 	if at < 0 || added.route.recall {
 		at = len(c.sidings)
 	}
 	c.sidings = slices.Insert(c.sidings, at, added)
 	return true
+}
+
+// mustPass is goesPast for a call without a cursor, which nothing would bring back to the hold. So that waits for its end, unless it is
+// longer than any that a gateway makes, or a sound hold behind it has waited for its answer for a quarter of the time limit.
+func (s *Service) mustPass(clock *turnClock, e *history.Event) bool {
+	now, limit := s.History.Cursor().Time, int64(s.scheme.TimeLimit)
+	if age := now - e.Time; age <= limit/4 || age > 2*limit || clock.pressing > e.Position {
+		return age > limit/4
+	}
+	waiting, read := map[uint64]history.Event{}, 0
+	_, err := s.History.Scan(e.Position, func(later *history.Event) bool {
+		if later.EndsHold() {
+			delete(waiting, later.Hold.Position)
+		} else if later.Outcome == ledger.Held && later.To.Processor == s.Processor && now-later.Time > limit/4 && later.HoldUntil-now < 2*limit {
+			waiting[later.Position] = *later
+		}
+		read++
+		return read < searchBudget
+	})
+	if err != nil {
+		return false
+	}
+	for _, position := range slices.Sorted(maps.Keys(waiting)) {
+		hold := waiting[position]
+		details, _ := s.decrypt(&hold.Entry, position, hold.Processor, s.Processor)
+		if !s.misdirected(&iso20022.Payment{Logged: hold, Details: details}) {
+			clock.pressing = position
+			break
+		}
+	}
+	return clock.pressing > e.Position || read == searchBudget // beyond that, any hold may be waiting
 }
 
 // sidingPage is so few messages that they need no admission.
@@ -123,7 +187,9 @@ func (s *Service) deliverSidings(ctx context.Context, in *deliveryInput, c *curs
 		var body []byte
 		e, found, failure := s.EventAt(overtime, position)
 		if on.route = (route{}); found && e.Kind == ledger.Transfer && e.To.Processor == s.Processor {
-			on.route = s.routeOf(&e)
+			if on.route, on.recalls = s.routeOf(&e), recalled(&e); on.alone {
+				*on = on.apart()
+			}
 			body, failure = s.messageInPlace(ctx, overtime, c, &e)
 		}
 		if undecided := errors.Is(failure, errUndecided); undecided || moved && time.Since(began) > turnLasts { // the rest must still get their routes
@@ -139,10 +205,15 @@ func (s *Service) deliverSidings(ctx context.Context, in *deliveryInput, c *curs
 			messages, last = append(messages, body), position
 		}
 	}
-	if len(messages) == 0 {
-		return nil, unfinished, err
+	if len(messages) > 0 {
+		return in.answer(c, last, messages), unfinished, nil
 	}
-	return in.answer(c, last, messages), unfinished, nil
+	i := slices.IndexFunc(c.sidings, func(on siding) bool { return on.route.shared && c.waitsLong(&on) && c.hasSidingFor(on.route.payer) })
+	if i >= 0 && err == nil { // the recalls behind that one need not wait so long
+		c.sidings, unfinished = append(c.sidings, c.sidings[i].apart()), true
+		err = s.moveOn(c, i)
+	}
+	return nil, unfinished, err
 }
 
 // moveOn takes the first hold off a siding, and the siding off the cursor if that was its last.

@@ -22,6 +22,7 @@ const (
 	// maxSidings bounds those of a cursor, and one payer may have half. It waits at any hold that needs a further one.
 	maxSidings = 32
 	// Each of those is written as the queue of a payer from firstNobody on, which no network has. So a gateway of 5151f1b8 takes the cursor too.
+	// One that has only a recall is numbered higher by maxSidings.
 	firstNobody = 9000
 	// A search reads searchBudget events before it looks at the clock. Those that find payers and their messages for a page then go on
 	// for up to searchLasts, which passes several seconds of any payer's quota. So a backlog is passed faster than it can grow.
@@ -82,6 +83,9 @@ func (c *cursor) String() string {
 		text = fmt.Appendf(text, "-%d.%d", q.payer, q.after)
 	}
 	for i, s := range c.sidings {
+		if s.alone {
+			i += maxSidings
+		}
 		text = fmt.Appendf(text, "-%d.%d", firstNobody+i, s.first-1)
 	}
 	if c.share.of != 0 {
@@ -113,13 +117,13 @@ func parseCursor(text string) (c cursor, valid bool) {
 	}
 	valid = c.String() == text
 	c.queues = slices.DeleteFunc(c.queues, func(q queue) bool {
-		isSiding := q.payer >= firstNobody && q.payer < firstNobody+maxSidings
+		isSiding := q.payer >= firstNobody && q.payer < firstNobody+2*maxSidings
 		if isSiding {
-			c.sidings = append(c.sidings, siding{first: q.after + 1})
+			c.sidings = append(c.sidings, siding{first: q.after + 1, alone: q.payer >= firstNobody+maxSidings})
 		}
 		return isSiding
 	})
-	return c, valid && len(c.queues) <= maxQueues
+	return c, valid && len(c.queues) <= maxQueues && len(c.sidings) <= maxSidings
 }
 
 // reached returns the position up to which a payer's messages have been delivered, or put on a siding.
