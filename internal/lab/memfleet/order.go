@@ -39,7 +39,8 @@ func (f *Fleet) Order(by *Validator, changes founding.Changes) proof.Trust {
 	anchor := &proof.Anchor{Amendments: slices.Concat(plan.Amendments, plan.Pending, plan.Later)}
 	trust, err := proof.TrustGenesis(ledger.NewRoster(f.Genesis)).With(keys.BLS, anchor, time.Now())
 	f.must(err)
-	changes.Restart = &founding.Restart{Last: plan.LastSeal, Now: time.Now(), LostKeys: plan.LostKeys, LostMemoKeys: plan.LostMemoKeys}
+	opened := cmp.Or(changes.Restart, new(founding.Restart)).Opened
+	changes.Restart = &founding.Restart{Last: plan.LastSeal, Now: time.Now(), Opened: opened, LostKeys: plan.LostKeys, LostMemoKeys: plan.LostMemoKeys}
 	trust.Roster = f.approved(trust.Roster, changes)
 	f.enacted = trust.Roster
 	trust.Since, trust.AsOf = proof.Mark{Height: plan.Last.Height, Position: plan.Last.Position, Header: plan.Last.Header}, time.Now()

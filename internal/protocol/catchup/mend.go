@@ -21,6 +21,7 @@ const maxSalvages = 4
 // salvageTask joins a page that nobody has whole from the remains of several copies. The sealed hash says when that has worked.
 func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *fetch.Task {
 	asked, copies := wire.PageID{Book: id.Book, Number: id.Number | Remains}, map[ledger.ValidatorID][][]byte{}
+	var leftOut []Span
 	return &fetch.Task{
 		Request: func(number uint64) wire.Message {
 			return &wire.GetPage{Request: number, ID: asked, Count: uint16(count)}
@@ -31,14 +32,15 @@ func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash ca
 				return v, errors.New("not the page that was asked for")
 			}
 			if len(copies) == 0 {
+				leftOut = r.accountsLeftOut(id.Book)
 				if own, err := r.disk.Page(asked, int(count)); err == nil {
 					copies[r.config.Self] = own
 				}
 			}
 			copies[from] = remains.Profiles
 			b.pages.Charge(int(count) * ledger.MaxProfile)
-			for _, blanksCount := range []bool{false, true} {
-				if page := (&wire.Page{ID: id, Profiles: commonest(copies, count, blanksCount)}); page.Hash() == hash {
+			for _, profiles := range [][][]byte{commonest(copies, count, false), commonest(copies, count, true), copies[r.config.Self], copies[from]} {
+				if page := withoutLost(id, profiles, leftOut, hash); page != nil {
 					r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
 					return fetch.Verdict{Done: true}, nil
 				}
@@ -46,6 +48,34 @@ func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash ca
 			return v, fetch.ErrUseless
 		},
 	}
+}
+
+// accountsLeftOut returns the numbers that restart orders have left out of a book, as far as the disk has the blocks that those kept.
+func (r *Replica) accountsLeftOut(book uint16) (spans []Span) {
+	for ordered := range r.books.Roster.Orders() {
+		count := ordered.AccountsLeftOut(ledger.BookOwner(int(book)))
+		if kept, err := r.disk.Block(ordered.Order().Height); err == nil && count > 0 && int(book) < len(kept.Tips) {
+			spans = append(spans, Span{uint64(kept.Tips[book].Accounts), uint64(kept.Tips[book].Accounts) + count - 1})
+		}
+	}
+	return spans
+}
+
+// withoutLost returns the page that has a hash, or nil. A copy may also have the profiles of accounts that lost blocks had opened, and
+// the books count those numbers too once an order has left them out. They lie in those spans, or else after all the true ones.
+func withoutLost(id wire.PageID, profiles [][]byte, leftOut []Span, want canon.Hash) *wire.Page {
+	kept := make([][]byte, len(profiles))
+	var hash canon.Hash
+	for i, profile := range profiles {
+		number := uint64(id.First()) + uint64(i)
+		if len(profile) == 0 || len(Within(Span{number, number}, leftOut)) > 0 {
+			continue
+		}
+		if kept[i], hash = profile, ledger.ExtendProfiles(hash, uint32(number), profile); hash == want {
+			return &wire.Page{ID: id, Profiles: kept}
+		}
+	}
+	return nil
 }
 
 // commonest returns, for each account, the profile that most copies have. A blank may be true, or a sector of zeros.

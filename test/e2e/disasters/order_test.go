@@ -304,3 +304,40 @@ func TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave(t *testi
 		}
 	})
 }
+
+// Only validator 0 has the profiles that the order keeps, and those of lost accounts lie beside them. It is a survivor, or a backup whose
+// profiles are newer than its log. The order may leave out so few numbers that later accounts are in the same page.
+func TestTheProfilesOfLostAccountsSpoilNoKeptOnes(t *testing.T) {
+	draw(t, 1, 6, four, func(d *disaster) {
+		holder, others, lost := d.Validators[0], d.Validators[1:], 1+d.random.IntN(5)
+		d.trade(1 + d.random.IntN(5))
+		time.Sleep(10 * time.Second)
+		d.backUp(d.Validators)
+		d.trade(lost)
+		time.Sleep(10 * time.Second)
+		stop(d.Validators)
+		for _, v := range others {
+			v.Restore(d.backups[v.ID][0])
+			v.MarkRestored()
+			d.must(os.RemoveAll(filepath.Join(v.DataDir, "profiles")))
+		}
+		if d.maybe() {
+			profiles := filepath.Join(d.backups[holder.ID][0], "profiles")
+			d.must(errors.Join(os.RemoveAll(profiles), os.CopyFS(profiles, os.DirFS(filepath.Join(holder.DataDir, "profiles")))))
+			holder.Restore(d.backups[holder.ID][0])
+			holder.MarkRestored()
+		}
+		restart := new(founding.Restart)
+		if d.maybe() {
+			restart.Opened = map[ledger.ProcessorID]uint32{0: uint32(lost + d.random.IntN(3))}
+		}
+		start(others)
+		d.awaitLevel(others)
+		d.begin(others, d.Order(others[0], founding.Changes{Restart: restart}))
+		d.trade(d.random.IntN(4))
+		time.Sleep(10 * time.Second)
+		holder.Start()
+		d.awaitComplete(d.Validators)
+		d.checkProfiles()
+	})
+}
