@@ -534,3 +534,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1320: one payer's queue beyond the horizon ends a whole cursor (open)](bug-1320-one-payers-queue-ends-a-cursor.md)
 - [1321: a cursor waited for the old payments that another payer named](bug-1321-a-cursor-waited-for-anothers-old-payment.md)
 - [1300: a restart order made kept accounts' profiles unreadable for good](bug-1300-an-order-spoilt-kept-profiles.md)
+- [1267: many clients of one key evicted one another (partly open)](bug-1267-many-clients-of-one-key-evicted-each-other.md)

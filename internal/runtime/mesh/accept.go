@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -15,11 +16,15 @@ import (
 )
 
 const (
-	// maxPerKey bounds one client's connections. One more closes the oldest, which may well be dead.
+	// maxPerKey bounds one client's connections.
 	maxPerKey = 16
+	// After deadSilence, a client's connection is dead or unused. A follower acknowledges a seal every second.
+	deadSilence = 3 * time.Second
 	// clientPatience lets a follower stop reading for a while without losing its connection.
 	clientPatience = time.Minute
 )
+
+var errTooMany = fmt.Errorf("its key has over %d connections; run fewer gateways and clients with one key", maxPerKey)
 
 // Serve accepts connections until Close.
 func (m *Mesh) Serve() {
@@ -107,22 +112,37 @@ func (m *Mesh) admit(tcp net.Conn) error {
 	_ = s.raw.Control(func(fd uintptr) { tune(int(fd), clientPatience) })
 	peer.Connection, c.untelling = m.clients.Add(1), !disowns(c.tls.ConnectionState().PeerCertificates[0])
 	m.attach(&link{hub: &m.hub, peer: peer}, c)
-	m.trim(c.key)
+	m.trim(peer, c)
 	return nil
 }
 
-// trim closes a key's oldest connections beyond maxPerKey.
-func (m *Mesh) trim(key keys.Public) {
-	var same []*conn
+// trim makes room for a key's new connection, if it has too many. Closing the oldest would take each of its clients in turn, for ever, as
+// those dial again. So a dead one goes first, and otherwise the one that came last before this: those within the limit are left alone.
+// The client that submits is spared, wherever it stands.
+func (m *Mesh) trim(peer wire.Peer, newcomer *conn) {
+	var others []*conn
 	m.mu.Lock()
 	for c := range m.conns {
-		if c.key == key {
-			same = append(same, c)
+		if c.key == newcomer.key && c != newcomer && !c.isClosed() {
+			others = append(others, c)
 		}
 	}
 	m.mu.Unlock()
-	slices.SortFunc(same, func(a, b *conn) int { return a.since.Compare(b.since) })
-	for _, c := range same[:max(0, len(same)-maxPerKey)] {
+	if len(others) < maxPerKey {
+		return
+	}
+	m.complain(peer, errTooMany)
+	slices.SortFunc(others, func(a, b *conn) int { return b.since.Compare(a.since) })
+	writer := slices.MaxFunc(others, func(a, b *conn) int { return cmp.Compare(a.submittedAt.Load(), b.submittedAt.Load()) })
+	var dead, live []*conn
+	for _, c := range others {
+		if c.socket.silence() > deadSilence {
+			dead = append(dead, c)
+		} else if c != writer || c.submittedAt.Load() == 0 {
+			live = append(live, c)
+		}
+	}
+	for _, c := range slices.Concat(dead, live)[:len(others)+1-maxPerKey] {
 		c.close()
 	}
 }

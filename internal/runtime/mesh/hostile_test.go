@@ -131,13 +131,10 @@ func TestStalledFramesGiveWay(t *testing.T) {
 func TestConnectionsForOneKeyAreBounded(t *testing.T) {
 	f := newFixture(t)
 	m, _ := f.start(0)
-	first := f.raw(f.Processors[0])
-	eventually(t, "it is in", func() bool { return m.Stats().Connections[wire.Processor] == 1 })
-	for range 2 * maxPerKey {
+	for range 2*maxPerKey + 1 {
 		f.raw(f.Processors[0])
 	}
-	awaitClosed(t, first.tls)
-	eventually(t, "the oldest are closed", func() bool { return m.Stats().Connections[wire.Processor] == maxPerKey })
+	eventually(t, "the others are closed", func() bool { return m.Stats().Connections[wire.Processor] == maxPerKey })
 }
 
 func TestStrangersCannotFillTheLobby(t *testing.T) {

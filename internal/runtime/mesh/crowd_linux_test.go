@@ -1,0 +1,52 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
+)
+
+// One key has too many clients. Some say something before each newcomer, one of those submits, and one is as silent as a dead machine.
+func TestClientsBeyondAKeysLimitDisplaceNeitherItsWriterNorThoseWithin(t *testing.T) {
+	for name, writes := range map[string]bool{"the last within the limit writes": true, "nobody writes": false} {
+		t.Run(name, func(t *testing.T) { crowdOneKey(t, writes) })
+	}
+}
+
+func crowdOneKey(t *testing.T, writes bool) {
+	t.Parallel()
+	f := newFixture(t)
+	m, heard := f.start(0)
+	say := func(c *conn, message wire.Message) {
+		_, err := c.tls.Write(encode(message))
+		must(t, err)
+		must(t, c.socket.flush())
+		heard.next()
+	}
+	join := func() *conn {
+		c := f.raw(f.Processors[0])
+		say(c, &wire.Hello{})
+		return c
+	}
+	silent := join()
+	time.Sleep(deadSilence + time.Second/2)
+	var within []*conn
+	for range maxPerKey - 2 {
+		within = append(within, join())
+	}
+	last := join()
+	if writes {
+		say(last, &wire.Submit{})
+		within = append(within, last)
+	}
+	for i := range maxPerKey {
+		for _, c := range within {
+			say(c, &wire.Hello{})
+		}
+		if join(); i == 0 {
+			awaitClosed(t, silent.tls)
+		}
+		eventually(t, "one is closed", func() bool { return m.Stats().Connections[wire.Processor] == maxPerKey })
+	}
+}
