@@ -62,7 +62,11 @@ func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
 	if c.First > 1 || c.Last > 0 {
 		lacks += " among the heights that were asked for"
 	}
-	err = out.print(map[string]any{"imported": done.Blocks, "height": done.Height, "missing": missing, "holes": holes},
-		"Imported %d blocks. Validator %d now reaches height %d, and lacks %s.", done.Blocks, setup.ID, done.Height, lacks)
+	pages := ""
+	if done.Pages > 0 {
+		pages = fmt.Sprintf(" %d pages of profiles have become whole.", done.Pages)
+	}
+	err = out.print(map[string]any{"imported": done.Blocks, "height": done.Height, "missing": missing, "holes": holes, "profile_pages": done.Pages},
+		"Imported %d blocks. Validator %d now reaches height %d, and lacks %s.%s", done.Blocks, setup.ID, done.Height, lacks, pages)
 	return errors.Join(append(done.Faults, err)...)
 }

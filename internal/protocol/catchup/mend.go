@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -21,7 +22,7 @@ const maxSalvages = 4
 // salvageTask joins a page that nobody has whole from the remains of several copies. The sealed hash says when that has worked.
 func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash canon.Hash) *fetch.Task {
 	asked, copies := wire.PageID{Book: id.Book, Number: id.Number | Remains}, map[ledger.ValidatorID][][]byte{}
-	var leftOut []Span
+	var salvage Salvage
 	return &fetch.Task{
 		Request: func(number uint64) wire.Message {
 			return &wire.GetPage{Request: number, ID: asked, Count: uint16(count)}
@@ -32,47 +33,65 @@ func (b *backfill) salvageTask(r *Replica, id wire.PageID, count uint32, hash ca
 				return v, errors.New("not the page that was asked for")
 			}
 			if len(copies) == 0 {
-				leftOut = r.accountsLeftOut(id.Book)
+				salvage = NewSalvage(r.disk, r.books.Roster, id, hash)
 				if own, err := r.disk.Page(asked, int(count)); err == nil {
 					copies[r.config.Self] = own
 				}
 			}
 			copies[from] = remains.Profiles
 			b.pages.Charge(int(count) * ledger.MaxProfile)
-			for _, profiles := range [][][]byte{commonest(copies, count, false), commonest(copies, count, true), copies[r.config.Self], copies[from]} {
-				if page := withoutLost(id, profiles, leftOut, hash); page != nil {
-					r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
-					return fetch.Verdict{Done: true}, nil
-				}
+			if page := salvage.Join(copies, r.config.Self, from); page != nil {
+				r.effects.Keep.Pages = append(r.effects.Keep.Pages, page)
+				return fetch.Verdict{Done: true}, nil
 			}
 			return v, fetch.ErrUseless
 		},
 	}
 }
 
-// accountsLeftOut returns the numbers that restart orders have left out of a book, as far as the disk has the blocks that those kept.
-func (r *Replica) accountsLeftOut(book uint16) (spans []Span) {
-	for ordered := range r.books.Roster.Orders() {
-		count := ordered.AccountsLeftOut(ledger.BookOwner(int(book)))
-		if kept, err := r.disk.Block(ordered.Order().Height); err == nil && count > 0 && int(book) < len(kept.Tips) {
-			spans = append(spans, Span{uint64(kept.Tips[book].Accounts), uint64(kept.Tips[book].Accounts) + count - 1})
-		}
-	}
-	return spans
+// Salvage is a page that is to be joined from copies which need not be whole.
+type Salvage struct {
+	id   wire.PageID
+	hash canon.Hash
+	// leftOut has the numbers that restart orders have left out of its book, as far as the disk has the blocks that those kept.
+	leftOut []Span
 }
 
-// withoutLost returns the page that has a hash, or nil. A copy may also have the profiles of accounts that lost blocks had opened, and
-// the books count those numbers too once an order has left them out. They lie in those spans, or else after all the true ones.
-func withoutLost(id wire.PageID, profiles [][]byte, leftOut []Span, want canon.Hash) *wire.Page {
+// NewSalvage takes the page's sealed hash.
+func NewSalvage(disk Disk, roster *ledger.Roster, id wire.PageID, hash canon.Hash) Salvage {
+	s := Salvage{id: id, hash: hash}
+	for ordered := range roster.Orders() {
+		count := ordered.AccountsLeftOut(ledger.BookOwner(int(id.Book)))
+		if kept, err := disk.Block(ordered.Order().Height); err == nil && count > 0 && int(id.Book) < len(kept.Tips) {
+			first := uint64(kept.Tips[id.Book].Accounts)
+			s.leftOut = append(s.leftOut, Span{first, first + count - 1})
+		}
+	}
+	return s
+}
+
+// Join returns the page or nil. It tries what most copies have, and then some holders' alone. All are equally long, and the last holder has one.
+func (s Salvage) Join(copies map[ledger.ValidatorID][][]byte, alone ...ledger.ValidatorID) *wire.Page {
+	count := uint32(len(copies[alone[len(alone)-1]]))
+	page := cmp.Or(s.withoutLost(commonest(copies, count, false)), s.withoutLost(commonest(copies, count, true)))
+	for _, holder := range alone {
+		page = cmp.Or(page, s.withoutLost(copies[holder]))
+	}
+	return page
+}
+
+// withoutLost returns the page or nil. A copy may also have the profiles of accounts that lost blocks had opened, and the books
+// count those numbers too once an order has left them out. They lie in those spans, or else after all the true ones.
+func (s Salvage) withoutLost(profiles [][]byte) *wire.Page {
 	kept := make([][]byte, len(profiles))
 	var hash canon.Hash
 	for i, profile := range profiles {
-		number := uint64(id.First()) + uint64(i)
-		if len(profile) == 0 || len(Within(Span{number, number}, leftOut)) > 0 {
+		number := uint64(s.id.First()) + uint64(i)
+		if len(profile) == 0 || len(Within(Span{number, number}, s.leftOut)) > 0 {
 			continue
 		}
-		if kept[i], hash = profile, ledger.ExtendProfiles(hash, uint32(number), profile); hash == want {
-			return &wire.Page{ID: id, Profiles: kept}
+		if kept[i], hash = profile, ledger.ExtendProfiles(hash, uint32(number), profile); hash == s.hash {
+			return &wire.Page{ID: s.id, Profiles: kept}
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ type Import struct {
 	Trust   proof.Trust
 	Scheme  keys.Scheme
 	Heights catchup.Span
-	// Folders are other validators'. They are only read, and give whole blocks, shares and hashes.
+	// Folders are other validators'. They are only read, and give whole blocks, shares, hashes and profiles.
 	Folders []string
 	Donors  []Donor
 	// Trusted lets a block of a protocol before 6 in on its seal, if no hash leads to it. That saves the blocks below a lost one. It is off
@@ -45,6 +45,8 @@ type Import struct {
 // Imported is what came of an Import.
 type Imported struct {
 	Blocks uint64
+	// Pages counts those of profiles that have become whole.
+	Pages int
 	// Height is that of the last block afterwards.
 	Height uint64
 	// Missing are the holes that are left among the heights.
@@ -53,7 +55,7 @@ type Imported struct {
 	Faults []error
 }
 
-// Import fills holes with the blocks that hashes tie to the head, and then extends the log. Call it after Load.
+// Import fills holes with the blocks that hashes tie to the head, extends the log, and then mends the profiles. Call it after Load.
 func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
 	im := &importer{Store: s, from: from, began: time.Now(), ordered: from.State.Roster(), faults: map[string]error{}, astray: map[string]bool{}}
 	defer im.close()
@@ -66,6 +68,9 @@ func (s *Store) Import(ctx context.Context, from Import) (Imported, error) {
 	}
 	if err == nil {
 		err = im.extend(ctx)
+	}
+	if err == nil {
+		err = im.fillPages(ctx)
 	}
 	err = cmp.Or(err, s.Flush(), s.fail(s.tree.sync()))
 	im.done.Height, im.done.Missing = s.Height(), catchup.Within(from.Heights, s.Holes())

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +15,10 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -337,6 +340,33 @@ func TestTheProfilesOfLostAccountsSpoilNoKeptOnes(t *testing.T) {
 		d.trade(d.random.IntN(4))
 		time.Sleep(10 * time.Second)
 		holder.Start()
+		d.awaitComplete(d.Validators)
+		d.checkProfiles()
+	})
+}
+
+// No validator has the profiles. The founding ones are only in a folder that is out of the fleet, and the last ones only in their blocks.
+func TestAnImportBringsBackProfiles(t *testing.T) {
+	draw(t, 1, 4, four+" --profile-bytes=16", func(d *disaster) {
+		d.trade(1 + d.random.IntN(5))
+		time.Sleep(10 * time.Second)
+		folder, v := d.Validators[0].BackUp(), d.Validators[1+d.random.IntN(3)]
+		d.Validators[0].Start()
+		d.trade(d.random.IntN(3))
+		time.Sleep(10 * time.Second)
+		stop(d.Validators)
+		for _, v := range d.Validators {
+			d.must(os.RemoveAll(filepath.Join(v.DataDir, "profiles")))
+		}
+		settings, err := config.Load(d.Dir.ValidatorConfig(v.ID))
+		d.must(err)
+		setup, err := settings.Resolve()
+		d.must(err)
+		done, err := node.Import(d.t.Context(), setup, slog.New(slog.DiscardHandler), store.Import{Folders: []string{folder}, Heights: catchup.Span{First: 1, Last: 1 << 40}})
+		if err != nil || done.Pages == 0 {
+			d.t.Fatalf("it imported %+v: %v", done, err)
+		}
+		start(d.Validators)
 		d.awaitComplete(d.Validators)
 		d.checkProfiles()
 	})
