@@ -23,3 +23,4 @@ A survivor that is too old to wait for a seal under the order used to be sent to
 **A log that had parted below that header** is still put aside whole, since nothing at the start says where it parted. Its earlier blocks were then served by nobody until they were imported.
 Backfill now looks in each folder `given-up-N` before it asks a peer, and takes a block only if the one above names it. That needs room for those blocks twice, as fetching them did. Shares and profiles are not taken.
 `TestAnArchiveWhoseLogPartedFromAnOrdersServesTheBlocksThatBothHave` was expected to fail, and passes.
+At first it failed now and then. A request for eight blocks was refused whole if the peers had pruned its first, and was split only after a minute. Where the folder has blocks, they are now asked for one by one. That run also showed [1302](bug-1302-pruning-on-the-word-of-another-log.md).

@@ -49,7 +49,7 @@ type Disk interface {
 	Backlog() int
 
 	// These may wait for the disk. A Replica calls them while no validator runs, to resume a
-	// download. Otherwise it reads only the blocks on either side of a hole, and a few hashes for each hole.
+	// download. Otherwise it reads only the blocks on either side of a hole, and a few hashes for each hole or archive.
 
 	// Block returns the block at a height.
 	Block(height uint64) (*proof.Block, error)

@@ -2,17 +2,19 @@ package catchup
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
-// Samples is how many blocks an archive must produce to be believed. That catches one that has lost much
-// of what it claims. No question catches one that lies with care, since it can delete a block after any answer.
-// Against those, the defence is that more archives must answer than may be faulty: see Suffice.
-const Samples = 2
+// Samples is how many blocks an archive must produce to be believed. The first is the highest, which shows that it has this log and no
+// other. The rest catch one that has lost much of what it claims. No question catches one that lies with care, since it can delete
+// a block after any answer. Against those, the defence is that more archives must answer than may be faulty: see Suffice.
+const Samples = 3
 
 // pruner decides what may be deleted. About once for each checkpoint it asks every archive what it holds,
 // and then for a few of those blocks, chosen at random. Nothing is believed from an earlier inquiry: the
@@ -157,7 +159,7 @@ func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m 
 	if holdings, ok := m.(*wire.Holdings); ok && q.sample == 0 {
 		q.through = min(holdings.Archived, p.target-1)
 	} else if blocks, ok := m.(*wire.Blocks); ok && len(blocks.Blocks) == 1 &&
-		blocks.Blocks[0].Header.Height == q.sample && r.verify(blocks.Blocks[0]) == nil {
+		blocks.Blocks[0].Header.Height == q.sample && r.verify(blocks.Blocks[0]) == nil && !r.contradicts(&blocks.Blocks[0].Header) {
 		q.shown++
 	} else {
 		r.note("archive_failed", "validator %d did not show what it was asked for", from)
@@ -166,11 +168,23 @@ func (p *pruner) receive(r *Replica, from ledger.ValidatorID, request uint64, m 
 	switch {
 	case q.through < p.below:
 	case q.shown < Samples:
-		q.sample = p.below + r.random.Uint64N(q.through-p.below+1)
+		if q.sample = q.through; q.shown > 0 {
+			q.sample = p.below + r.random.Uint64N(q.through-p.below+1)
+		}
 		q.request = r.ask(from, getBlock(q.sample))
 	default:
 		p.conclude(r)
 	}
+}
+
+// contradicts reports whether the disk knows of another header at that height. Where it has neither the block nor its hash, it has
+// nothing to lose.
+func (r *Replica) contradicts(h *proof.Header) bool {
+	if hash, proved := r.disk.HeaderHash(h.Height); proved {
+		return hash != h.Hash()
+	}
+	own, err := r.disk.Block(h.Height)
+	return err == nil && own.Header.Hash() != h.Hash() || err != nil && !errors.Is(err, ErrGone)
 }
 
 // sawFetch ends the questioning of an archive that asks for a block that it has claimed.

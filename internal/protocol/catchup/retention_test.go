@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -252,4 +253,38 @@ func pastOf(t *testing.T, sealer *testnet.Sealer) *past {
 		}
 	}
 	return p
+}
+
+// The archives' log has parted from this one at some height. Each of their blocks is sealed, as after a fleet has been set back.
+func TestNothingIsPrunedOnTheWordOfArchivesThatHaveAnotherLog(t *testing.T) {
+	for seed := range uint64(6) {
+		random, logs := rand.New(rand.NewPCG(seed, 1302)), []*past{}
+		common := 3 + random.IntN(3)
+		for i := range uint64(2) {
+			s := testnet.New(testnet.Shape{Committees: 1, Size: 7, Edit: everyEpoch}).Sealer()
+			for range common {
+				s.EndEpoch()
+			}
+			s.Seal(s.Traffic(i).Mixed(1, 8)...)
+			for range 3 {
+				s.EndEpoch()
+			}
+			logs = append(logs, pastOf(t, s))
+		}
+		parted := uint64(1)
+		for logs[0].committed[parted].Block.Header.Hash() == logs[1].committed[parted].Block.Header.Hash() {
+			parted++
+		}
+		other, _ := logs[1].disk(t, logs[1].top())
+		w := logs[0].world(t, logs[0].top(), catchup.Config{Retention: catchup.Retention{Archives: ids(1, 2, 3)}})
+		w.conduct = func(_ ledger.ValidatorID, request, answer wire.Message) (wire.Message, time.Duration) {
+			if _, blocks := request.(*wire.GetBlocks); blocks {
+				return catchup.Serve(other, wire.Peer{}, request), prompt
+			}
+			return answer, prompt
+		}
+		if w.pass(time.Minute); w.pruneBelow > parted || parted < 10 {
+			t.Errorf("seed %d: the logs part at block %d, and it has pruned below %d", seed, parted, w.pruneBelow)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -12,7 +11,7 @@ import (
 )
 
 // GivenUp implements catchup.Config.Aside with the folders given-up-N, and only reads them. They take as long to open as a store, so that
-// begins in the background at the first call. Until then it gives nothing.
+// is done in the background. Until then it gives nothing.
 func (s *Store) GivenUp(founding *ledger.Roster) func(uint64, func(*proof.Block) bool) *proof.Block {
 	names, _ := s.root.fs.List(s.root.path) // peers are asked in any case
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -24,9 +23,8 @@ func (s *Store) GivenUp(founding *ledger.Roster) func(uint64, func(*proof.Block)
 	}
 	var opened atomic.Pointer[[]*Store]
 	opened.Store(new([]*Store))
-	open := sync.OnceFunc(func() { go func() { opened.Store(new(s.openGivenUp(names, founding))) }() })
+	s.background.Go(func() { opened.Store(new(s.openGivenUp(names, founding))) })
 	return func(height uint64, fits func(*proof.Block) bool) *proof.Block {
-		open()
 		for _, other := range *opened.Load() {
 			if b, err := other.Block(height); err == nil && fits(b) {
 				return b
