@@ -535,3 +535,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1321: a cursor waited for the old payments that another payer named](bug-1321-a-cursor-waited-for-anothers-old-payment.md)
 - [1300: a restart order made kept accounts' profiles unreadable for good](bug-1300-an-order-spoilt-kept-profiles.md)
 - [1267: many clients of one key evicted one another (partly open)](bug-1267-many-clients-of-one-key-evicted-each-other.md)
+- [1301: an import brought back a leaver's blocks, and not its profiles](bug-1301-an-import-took-no-profiles.md)
+- [1302: validators pruned on the word of an archive that had another log](bug-1302-pruning-on-the-word-of-another-log.md)
