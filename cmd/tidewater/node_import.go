@@ -64,7 +64,7 @@ func (c *nodeImportCommand) Run(ctx context.Context, out *output) error {
 	}
 	pages := ""
 	if done.Pages > 0 {
-		pages = fmt.Sprintf(" %d pages of profiles have become whole.", done.Pages)
+		pages = fmt.Sprintf(" Pages of profiles that have become whole: %d.", done.Pages)
 	}
 	err = out.print(map[string]any{"imported": done.Blocks, "height": done.Height, "missing": missing, "holes": holes, "profile_pages": done.Pages},
 		"Imported %d blocks. Validator %d now reaches height %d, and lacks %s.%s", done.Blocks, setup.ID, done.Height, lacks, pages)
