@@ -29,4 +29,5 @@ Gateways and validators of 5151f1b8 keep the old rule. Only four standbys are na
 **What no fix can mend.** In one run, the writer and every validator lose power together. In another, the writer dies as the snapshots are taken, a spare is first started after that and pays, and the validators are then set back. The spare and the other half of the processors stay away.
 No disk that comes back was written after the spare began, so all who speak hold and hear the same in both runs. The first must resume without operators, so the second does. The case `after them` is expected to fail.
 
-**Not mended.** A standby on a clone of the writer's whole volume has the writer's ID and generation. No attempt was made at that.
+**A clone.** A standby on a clone of the writer's whole volume had the writer's ID and generation, and so a sighting. It now announces itself too, the writer answers its own ID, and the clone gives both up.
+`TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting` fails without that. A clone that never runs beside a writing original is a gateway that was set back with the validators.

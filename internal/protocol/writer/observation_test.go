@@ -282,3 +282,17 @@ func TestAWriterNamesOnlyTheStandbysThatRun(t *testing.T) {
 		t.Errorf("16 s after the standby's end, it names %v", named)
 	}
 }
+
+// A clone of the whole volume passes for the writer's own folder. It stops, and the writer goes on.
+func TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	original := &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+	w.start(withIndex(original)).commit(pay(1, 1))
+	w.run(2 * time.Second)
+	clone := &keptIndex{MemoryIndex: NewMemoryIndex(1), seal: original.seal, seen: original.seen}
+	w.start(withIndex(clone)).reach(Standby)
+	w.run(3 * time.Second)
+	if clone.seen.Time != 0 || original.seen.Time == 0 || original.seen.Standbys != (wire.Standbys{clone.seen.Folder}) || clone.seen.Folder == 0 {
+		t.Errorf("the clone has %+v, and the writer %+v", clone.seen, original.seen)
+	}
+}

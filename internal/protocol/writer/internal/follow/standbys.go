@@ -61,10 +61,11 @@ func (w *Witness) addCompany(seen *env.Sighting) {
 	}
 }
 
-// StandsBy returns the ID of the Writer's folder if another client holds the generation, or else zero.
-func (w *Witness) StandsBy() wire.FolderID {
-	if seen := w.sighting(); seen.Generation != w.head.cursor.Tip.Generation {
-		return seen.Folder
-	}
-	return 0
+// Folder returns the ID of the Writer's folder, or zero, and whether another client has become the writer since that last was.
+func (w *Witness) Folder() (id wire.FolderID, deposed bool) {
+	seen := w.sighting()
+	return seen.Folder, seen.Generation != w.head.cursor.Tip.Generation
 }
+
+// Disown follows the news that the folder is a clone of the writer's. It has seen nothing as the writer, and needs an ID of its own.
+func (w *Witness) Disown() { w.note(env.Sighting{}) }

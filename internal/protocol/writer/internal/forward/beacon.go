@@ -9,13 +9,15 @@ import (
 
 // A writer that dies cannot know whether a standby went on. So each standby with a folder keeps telling the writer that it runs, and the
 // writer's word after a gap names those folders. A beacon is an empty Forward of the zeroth generation, which has no holder. Its Sender is
-// the folder, and its Number the time of that standby's last header.
+// the folder and whether its client is the writer, and its Number the time of that client's last header.
 
 const (
 	// beaconEvery is in the log's time.
 	beaconEvery = 400 * time.Millisecond
 	// oldestBeacon bounds how long a validator that repeats one can keep a standby alive.
 	oldestBeacon = 10 * time.Second
+	// writesAt is the byte of a Sender that follows the folder.
+	writesAt = 4
 )
 
 type beacons struct {
@@ -24,7 +26,7 @@ type beacons struct {
 	sent    int
 }
 
-// Announce tells the processor's other clients that a folder's stands by. It takes another two leaders each time.
+// Announce tells the processor's other clients that a folder's runs. It takes another two leaders each time.
 func (f *Forwarder) Announce(folder wire.FolderID) {
 	b, now := &f.beacons, f.Head.Cursor().Time
 	if now-b.sentAt < int64(beaconEvery) || f.generation() == 0 || !b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
@@ -32,6 +34,9 @@ func (f *Forwarder) Announce(folder wire.FolderID) {
 	}
 	m := &wire.Forward{Number: uint64(now)}
 	binary.BigEndian.PutUint32(m.Sender[:], uint32(folder))
+	if f.Generation.Held() {
+		m.Sender[writesAt] = 1
+	}
 	b.secrets.seal(m, new(letter))
 	b.sentAt = now
 	leaders := f.leaders()
@@ -41,15 +46,15 @@ func (f *Forwarder) Announce(folder wire.FolderID) {
 	}
 }
 
-// Announced returns the folder of a recent and genuine beacon, or zero.
-func (f *Forwarder) Announced(m *wire.Forward) wire.FolderID {
+// Announced returns the folder of a recent and genuine beacon, or zero, and whether its client is the writer.
+func (f *Forwarder) Announced(m *wire.Forward) (_ wire.FolderID, writes bool) {
 	b := &f.beacons
 	if m.Generation != 0 || len(m.Text) > emptyText || int64(m.Number) < f.Head.Cursor().Time-int64(oldestBeacon) ||
 		!b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
-		return 0
+		return 0, false
 	}
 	if _, genuine := b.secrets.open(m, f.env.Config.Processor); !genuine {
-		return 0
+		return 0, false
 	}
-	return wire.FolderID(binary.BigEndian.Uint32(m.Sender[:]))
+	return wire.FolderID(binary.BigEndian.Uint32(m.Sender[:])), m.Sender[writesAt] != 0
 }
