@@ -47,5 +47,7 @@ With `--check` it makes all the checks, for any change. Making them always was n
 
 **Tests.** `TestARemovalThatMayStrandBlocksIsNotApprovedUnchecked` tries each size of a removal, and `TestTheLogOutlivesTheRemovalOfAllItsArchives` has a real fleet refuse and then allow one.
 
-**What is left. Status: open.** Without `--check`, a submitter can still stop the log, or strand blocks by several smaller removals in a row. Amendments have no dates, so counting leavers across them would send every approver of an old network online.
+**What is left. Status: open.** Without `--check`, a submitter can still stop the log, or strand blocks by several smaller removals in a row. Counting leavers across amendments, since the last that had the check, was built as [a patch](../removals-that-add-up.patch), and passes the test below.
+But amendments have no dates, so it equally stops the harmless replacement of four founders one by one, by the manual of 5151f1b8: `TestALostDiskAfterEveryFounderHasGone` fails at the second approval. It was not kept.
+An approver who is off the network holds the same amendments whether the last repair ended a year ago or has not begun, and that manual lets it approve in the first case.
 `TestRemovalsThatStrandBlocksOnlyTogetherAreChecked` is expected to fail.

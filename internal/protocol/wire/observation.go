@@ -23,7 +23,7 @@ func (m *Inquiry) Code(c *canon.Codec) {
 }
 
 // Observation answers an Inquiry. It proves nothing, so it can give or withhold only its sender's own consent.
-// One that has only a Clock comes unasked, from a client that has seen a header dated over ClockGap beyond that.
+// One that has only a Clock comes unasked, from a client that has watched the log run over ClockGap beyond that.
 type Observation struct {
 	Nonce ledger.Nonce
 	Clock int64 // the sender's, in Unix nanoseconds

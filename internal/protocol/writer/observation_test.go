@@ -232,18 +232,30 @@ func TestTwoIdleMainGatewaysTakeTurnsEverMoreRarely(t *testing.T) {
 	}
 }
 
-func TestAWriterTellsTheTimeUnaskedOnlyToALogThatIsAhead(t *testing.T) {
-	for slow, objects := range map[time.Duration]bool{-time.Hour: false, 0: false, 14 * time.Second: false, 18 * time.Second: true} {
-		w := newWorld(t, testnet.Shape{Committees: 4, Size: 30})
-		u, told := w.start(func(c *Config) { c.WallClock = func() time.Time { return w.now.Add(-slow) } }), map[uint16]int{}
+// The log's time is true here, and the machine has the error. A drift moves both of its clocks.
+func TestAWriterTellsTheTimeUnaskedOnlyToALogThatHasRunAhead(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, step, drift time.Duration
+		objects           bool
+	}{
+		"none": {}, "a fast clock": {slow: -time.Hour}, "a slow clock": {slow: time.Hour}, "a step back": {step: 24 * time.Hour},
+		"a drift of 14 s": {drift: 14 * time.Second}, "a drift of 18 s": {drift: 18 * time.Second, objects: true},
+		"a drift that a step mends": {drift: 18 * time.Second, step: -18 * time.Second},
+	} {
+		w, slow := newWorld(t, testnet.Shape{Committees: 4, Size: 30}), c.slow
+		u, told := w.start(func(c *Config) { c.WallClock = func() time.Time { return w.now.Add(w.clockError - slow) } }), map[uint16]int{}
+		for w.run(4 * time.Second); w.clockError > -c.drift; w.tick() {
+			w.clockError -= tick / 2
+		}
+		slow, u.sent = slow+c.step, nil
 		w.run(6 * time.Second)
 		for _, e := range u.sent {
 			if m, is := e.Message.(*wire.Observation); is && *m == (wire.Observation{Clock: m.Clock}) {
 				told[e.To.ID]++
 			}
 		}
-		if objects && (len(told) != 120 || slices.Max(slices.Collect(maps.Values(told))) > 3) || !objects && len(told) > 0 {
-			t.Errorf("with a clock that is %v slow, it has told %v", slow, told)
+		if c.objects && (len(told) != 120 || slices.Max(slices.Collect(maps.Values(told))) > 3) || !c.objects && len(told) > 0 {
+			t.Errorf("with %s, it has told %v", name, told)
 		}
 	}
 }

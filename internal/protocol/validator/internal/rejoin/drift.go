@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
-// Clocks that drift ahead together show no jump. Only others' clocks can show that, so a client that sees a header from its own future
+// Clocks that drift ahead together show no jump. Only others' clocks can show that, so a client that watches the log run into its future
 // objects unasked. Nobody waits for that word, and it counts only when over half of the processors give it.
 
 // objectionFor is for how much of the log's time an objection stands unless it is repeated. So none lapses in a stall.

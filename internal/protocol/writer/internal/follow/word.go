@@ -33,6 +33,7 @@ func (w *Witness) Saw(live, writing bool) {
 		seen.Generation = at.Tip.Generation
 	}
 	if live {
+		w.compareClock()
 		w.addCompany(&seen)
 		if seen.Height, seen.Time = at.Height, at.Time; seen.Generation != at.Tip.Generation {
 			seen = env.Sighting{Generation: seen.Generation, Folder: seen.Folder}
