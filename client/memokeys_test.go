@@ -1,11 +1,15 @@
 package client
 
 import (
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -30,6 +34,41 @@ func TestAMemoIsTriedOnlyWithTheKeysOfItsTime(t *testing.T) {
 			t.Fatalf("after key %d, %d are tried", i, len(tried))
 		}
 	}
+}
+
+// Each memo that is opened under a new key has cost a key agreement.
+func TestMemosUnderMadeUpKeysCostOnlyTheirSender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, random, own := idleClient(t), rand.New(rand.NewPCG(1322, 0)), keys.MemoFromSeed([32]byte{1})
+		c.held.keys, c.signers = []*keys.MemoPrivate{own}, nil
+		opens := func(sender ledger.ProcessorID, seed uint64) bool {
+			from := keys.MemoFromSeed(canon.Sum("a key", binary.BigEndian.AppendUint64(nil, seed)))
+			l := ledger.Logged{Processor: sender, Position: 1, Entry: ledger.Entry{Key: NewKey()}}
+			if sender == 3 {
+				c.memoChanges = append(c.memoChanges, ledger.MemoChange{Processor: sender, Key: from.Public()})
+			}
+			text, err := from.Encrypt(own.Public(), c.memoContext(sender, l.Key), []byte("text"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			public := from.Public()
+			l.Memo = memoMark + ledger.Memo(public[:]) + ledger.Memo(text)
+			c.OpenMemo(&l)
+			return l.Memo == "text" && !l.RawMemo
+		}
+		madeUp := 0
+		for range 3 * strangeKeys / 2 {
+			if opens(1, random.Uint64()) {
+				madeUp++
+			}
+			if !opens(2, random.Uint64N(3)) || !opens(3, random.Uint64()) {
+				t.Fatal("a memo under one of a few keys, or under one that is logged, stays raw")
+			}
+		}
+		if time.Sleep(time.Second); madeUp != strangeKeys || !opens(1, random.Uint64()) {
+			t.Errorf("%d made-up keys were agreed with, or none after a pause", madeUp)
+		}
+	})
 }
 
 type oneChangeAtEachPosition struct{ History }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/keys"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -18,6 +20,9 @@ const (
 	MemoOverhead = memoHead + keys.MemoOverhead
 	// MaxMemoText is the longest memo that can be encrypted.
 	MaxMemoText = ledger.MaxMemo - MemoOverhead
+	// A memo names the key that it is from, and each new one costs a key agreement. So a sender is allowed so many that the log does not
+	// have for it, and one more each second. A sound one needs one for each of its long-term keys.
+	strangeKeys = 256
 )
 
 // hasText reports whether an entry has a memo that is logged encrypted.
@@ -63,7 +68,13 @@ func (c *Keyring) OpenMemo(l *ledger.Logged) {
 		others = append(c.readersOf(l), others...)
 	}
 	own, _ := c.OwnMemoKeys() // without them it stays raw
+	allowed := false
 	for _, key := range own {
+		if !allowed && !key.Knows(others[0]) {
+			if allowed = c.mayAgree(l, others[0]); !allowed {
+				return
+			}
+		}
 		for _, other := range others {
 			if text, err := key.Decrypt(other, c.memoContext(l.Processor, l.Key), []byte(l.Memo[memoHead:])); err == nil {
 				l.Memo, l.RawMemo = ledger.Memo(text), false
@@ -71,6 +82,18 @@ func (c *Keyring) OpenMemo(l *ledger.Logged) {
 			}
 		}
 	}
+}
+
+// mayAgree reports whether a memo is worth a key agreement with the key that it names.
+func (c *Keyring) mayAgree(l *ledger.Logged, named keys.MemoPublic) bool {
+	if l.Processor == c.options.Processor || slices.Contains(c.MemoKeysAt(l.Processor, l.Position), named) {
+		return true
+	}
+	allowance, found := c.strangers.Load(l.Processor)
+	if !found {
+		allowance, _ = c.strangers.LoadOrStore(l.Processor, rate.NewLimiter(1, strangeKeys))
+	}
+	return allowance.(*rate.Limiter).Allow()
 }
 
 // readersOf returns the keys for which one of the processor's own memos may have been encrypted.

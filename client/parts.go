@@ -61,6 +61,7 @@ type Keyring struct {
 	reader    *Reader
 	held      heldKeys
 	soundings chan sounding // holds the last, unless another is being taken
+	strangers sync.Map      // has a *rate.Limiter for each sender that has named a key which is not logged
 
 	// The session's mu guards the rest, since it changes together with the progress.
 

@@ -67,6 +67,13 @@ func MemoFromSeed(seed [32]byte) *MemoPrivate {
 // Public returns the key that goes into the roster.
 func (k *MemoPrivate) Public() MemoPublic { return k.tagger.Public }
 
+// Knows reports whether k has the secret that it shares with another key at hand. Working that out takes as long as a dozen memos.
+func (k *MemoPrivate) Knows(other MemoPublic) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.secrets[other] != nil
+}
+
 // Tag is that of k's Tagger.
 func (k *MemoPrivate) Tag(text []byte) canon.Hash { return k.Tagger().Tag(text) }
 

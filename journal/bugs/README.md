@@ -537,3 +537,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1267: many clients of one key evicted one another (partly open)](bug-1267-many-clients-of-one-key-evicted-each-other.md)
 - [1301: an import brought back a leaver's blocks, and not its profiles](bug-1301-an-import-took-no-profiles.md)
 - [1302: validators pruned on the word of an archive that had another log](bug-1302-pruning-on-the-word-of-another-log.md)
+- [1322: memos under made-up keys held up all of a payee's events](bug-1322-memos-under-made-up-keys.md)

@@ -48,6 +48,9 @@ That left it open above about 80,000 a second for each core that a stream can ha
 `TestTwoCoresScreenAWholeQuotaOfFalseReturns` had the old quota's 450,000 written in, and now works the rate out from the rules.
 `TestAQuotaCountsReturnsHoweverTheyAreBundled` and `TestReturnsAreBundledWithinTheQuotaAndFillMostOfIt` draw their bundles. `TestReturnsFillAQuotaFromProtocol7On`, `TestALeaderCountsReturnsOnceTheSwitchIsLogged` and `TestNoLeaderOwesABundleThatASwitchHasPutOverTheQuota` have the validators' part.
 
+**Effect.** The finder's script had no event late, where it had them 4 s late and growing. It had to be told to judge a flood of 500,000, since the quota no longer admits the four million that it waits for.
+The dearest returns that I could make name a million and a half true payments, at random. A stream took 35,600 of those a second, for 60 µs of CPU each, so their whole quota needs a core and a half for each stream, and six under the instant preset.
+
 **What I broke.** The writer first marked a return on its queue's copy of a waiter, and three places compared whole waiters. For half an hour, a return that was withdrawn, forwarded or overtaken by a rival crashed the client or got no answer.
 The simulator found that. Waiters can no longer be compared so, and `TestWithdrawnEntriesAreLoggedOnlyForOthers` has returns too.
 
