@@ -44,12 +44,12 @@ func blockMayHold(block []byte, hash uint64) bool {
 type filter struct {
 	reader       *logcache.Reader
 	offset, size int64
-	// pieces has a place for each of the first pieces, which stay in memory once they have been read.
+	// pieces has a place for each of the first pieces, which stay in memory once they have been read. It is empty beyond its length.
 	pieces []atomic.Pointer[[]byte]
 }
 
 func openFilter(reader *logcache.Reader, offset, size int64) (f filter, err error) {
-	f = filter{reader, offset, size, make([]atomic.Pointer[[]byte], (min(size, maxFilterBytes)+filterPiece-1)/filterPiece)}
+	f = filter{reader, offset, size, make([]atomic.Pointer[[]byte], (min(size, mostFilterBytes)+filterPiece-1)/filterPiece)}
 	var buffer []byte
 	for at := int64(0); size <= smallFilter && at < size && err == nil; at += filterPiece {
 		_, err = f.read(&buffer, at)
@@ -59,11 +59,10 @@ func openFilter(reader *logcache.Reader, offset, size int64) (f filter, err erro
 
 // limit lets the filter take so much memory at the most, and returns what it leaves of that.
 func (f *filter) limit(room int) int {
-	if keep := room / filterPiece; keep < len(f.pieces) {
-		clear(f.pieces[keep:])
-		f.pieces = f.pieces[:keep]
-	}
-	return room - len(f.pieces)*filterPiece
+	keep := min(room/filterPiece, cap(f.pieces))
+	clear(f.pieces[min(keep, len(f.pieces)):])
+	f.pieces = f.pieces[:keep]
+	return room - keep*filterPiece
 }
 
 // atHand returns the block at an offset, or nil if that is not in memory.

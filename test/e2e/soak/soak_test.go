@@ -24,7 +24,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/devnet"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
 
@@ -45,8 +44,6 @@ const (
 	horizon      = 2 * time.Minute
 	// shortestJudged is long enough that retention and the horizon have filled within its first quarter.
 	shortestJudged = 20 * time.Minute
-	// knownGainMiB is as much as the list of expected failures excuses.
-	knownGainMiB = 4
 )
 
 // Short epochs and small files fill an hour with the draws, checkpoints, merges and prunings of many hours.
@@ -188,28 +185,11 @@ func requireRunning(t *testing.T, all []*subject) {
 // commit is read before the run, during which the tree may change.
 var commit, _ = exec.Command("git", "describe", "--always", "--dirty", "--exclude", "*").Output()
 
-func judgeGrowth(t *testing.T, m *monitor, grown []string) {
-	heaps, name := m.of(heap), fmt.Sprint("gateway-", isoProcessor)
-	t.Run("a heap without a horizon", func(t *testing.T) {
-		i := slices.IndexFunc(heaps, func(s *series) bool { return s.name == name })
-		if i < 0 {
-			t.Fatal("it was never measured")
-		}
-		early, late, grew := heaps[i].growth()
-		if expected.Require(t, !grew, "it went from %.1f to %.1f MiB", early, late); late-early <= knownGainMiB {
-			grown = slices.DeleteFunc(grown, func(text string) bool { return strings.HasPrefix(text, heap.title+", of "+name+",") })
-		}
-	})
-	if len(grown) > 0 {
-		t.Errorf("these grew: %s", strings.Join(grown, "; "))
-	}
-}
-
 // report judges growth, and writes the run's files.
 func report(t *testing.T, n *e2e.Network, m *monitor, j *judge) {
 	table, grown := m.figures()
-	if *length >= shortestJudged {
-		judgeGrowth(t, m, grown)
+	if *length >= shortestJudged && len(grown) > 0 {
+		t.Errorf("these grew: %s", strings.Join(grown, "; "))
 	}
 	figures := fmt.Sprintf("commit %s, seed %d, %v of load, %d faults\n\n%s\n%s",
 		strings.TrimSpace(string(commit)), *seed, *length, len(m.faults), j.summary(), table)
