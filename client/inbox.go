@@ -31,8 +31,8 @@ type Backlog struct {
 	// User, if it is set before the first submission, lets Revoke withdraw the backlog. See Options.Revocations.
 	User ledger.User
 
-	entries, bulk atomic.Int64
-	withdrawn     atomic.Bool
+	entries, bulk, memory atomic.Int64
+	withdrawn             atomic.Bool
 }
 
 // Withdraw is for a user that has lost its rights. No entry of the backlog that is still in the client is sent, and their results are Pending.
@@ -53,8 +53,8 @@ type inbox struct {
 	most   int // MaxPending
 	shared Backlog
 	// asides are goroutines that work on accepted entries before or after the loop does.
-	asides sync.WaitGroup
-	bulk   atomic.Int64 // of all backlogs
+	asides       sync.WaitGroup
+	bulk, memory atomic.Int64 // of all backlogs
 
 	mu       sync.Mutex
 	room     room
@@ -75,6 +75,7 @@ type mail struct {
 type submission struct {
 	count  int
 	bulk   int64
+	memory int64 // for its texts
 	at     time.Time
 	of     *Backlog
 	answer func(index int, result Result)
@@ -82,7 +83,7 @@ type submission struct {
 }
 
 func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
-	s := submission{count: len(entries), bulk: bulkOf(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
+	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.accept(&s); err != nil {
@@ -95,7 +96,7 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 // putPrepared accepts entries, and puts them in the mail once they have been finished, so that a refusal costs none of that work.
 // AtOnce may finish them. Otherwise later must, on a goroutine of its own, or else have them answered.
 func (b *inbox) putPrepared(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), atOnce, later func() bool) error {
-	s := submission{count: len(entries), bulk: bulkOf(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
+	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
 	b.mu.Lock()
 	err := b.accept(&s)
 	if err == nil {
@@ -146,13 +147,16 @@ func (b *inbox) accept(s *submission) error {
 	}
 	b.pending += s.count
 	s.quiet = s.of.entries.Add(int64(s.count)) <= quietBacklog && b.pending > turnEntries
-	b.weigh(s.of, s.bulk)
+	b.weigh(s, 1)
 	return nil
 }
 
-func (b *inbox) weigh(of *Backlog, bulk int64) {
-	b.bulk.Add(bulk)
-	of.bulk.Add(bulk)
+// weigh counts a submission's bytes, or takes them off if the sign is -1.
+func (b *inbox) weigh(s *submission, sign int64) {
+	b.bulk.Add(sign * s.bulk)
+	b.memory.Add(sign * s.memory)
+	s.of.bulk.Add(sign * s.bulk)
+	s.of.memory.Add(sign * s.memory)
 }
 
 func (b *inbox) add(s submission, entries []ledger.Entry) {

@@ -195,7 +195,7 @@ func (c *auditCommand) Run(ctx context.Context, out *output) error {
 		network.Patience = c.Patience
 		o.Sources, run = append(o.Sources, network.Sources(c.Validator...)...), network.Audit
 	}
-	go garbage.Limit(ctx)
+	go garbage.Limit(ctx, 0)
 	report, err := run(ctx, o)
 	if fault := new(audit.Fault); errors.As(err, &fault) && out.JSON {
 		return errors.Join(err, out.print(map[string]any{"error": err.Error(), "first_bad_position": fault.Position, "fault": fault}, ""))

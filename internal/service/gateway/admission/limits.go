@@ -82,6 +82,7 @@ func defaultLimits(connections int) Limits {
 type Pool struct {
 	limits   Limits
 	carrying func() int64 // see Gate.Follow
+	memory   memory
 
 	mu   sync.Mutex
 	free [resources]int64
@@ -90,6 +91,7 @@ type Pool struct {
 // NewPool returns a pool of which nothing is taken.
 func NewPool(limits Limits) *Pool {
 	p := &Pool{limits: limits, carrying: func() int64 { return 0 }}
+	p.memory.room, p.memory.pending = leastMemory, func() int64 { return 0 }
 	for what, limit := range limits {
 		p.free[what] = cmp.Or(limit.All, math.MaxInt64)
 	}
@@ -98,10 +100,11 @@ func NewPool(limits Limits) *Pool {
 
 // Share is what one token holds of a pool.
 type Share struct {
-	pool *Pool
-	name string
-	room [resources]*semaphore.Weighted // under Limit.Each
-	held [resources]int64               // guarded by pool.mu
+	pool     *Pool
+	name     string
+	room     [resources]*semaphore.Weighted // under Limit.Each
+	held     [resources]int64               // guarded by pool.mu
+	reserved int64                          // guarded by pool.memory.mu
 
 	brake   brake
 	waiting [resources]atomic.Int32 // requests in Await

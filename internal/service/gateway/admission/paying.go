@@ -21,7 +21,12 @@ func Paying(ctx context.Context, size int64) (done func(), p *api.Problem) {
 		}
 		s.of.GiveBack(Payments, 1)
 	}
-	s.body = 0 // it has cost little, and the brake would hold up the answers
+	return nil, RefusePayments(ctx, p)
+}
+
+// RefusePayments readies the refusal of such a message.
+func RefusePayments(ctx context.Context, p *api.Problem) *api.Problem {
+	stayOf(ctx).body = 0 // it has cost little, and the brake would hold up the answers
 	p.Close = true
-	return nil, p
+	return p
 }

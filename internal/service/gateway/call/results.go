@@ -14,7 +14,9 @@ import (
 
 // Results is written as an api.Results. Whole receipts can come to a hundred megabytes, so their text is made as it is sent.
 type Results struct {
-	Plain    api.Results
+	Count    int
+	At       func(i int) api.Result // which is four times the size of a client's
+	Behind   bool
 	Form     api.ReceiptForm // empty for none
 	Receipts []proof.Proved  // by result
 }
@@ -35,11 +37,13 @@ func (r *Results) write(to io.Writer) error {
 	w := resultWriters.Get().(*resultWriter)
 	defer resultWriters.Put(w)
 	w.text = append(w.text[:0], `{"results":[`...)
-	for i := range r.Plain.Results {
+	var result api.Result
+	for i := range r.Count {
 		if i > 0 {
 			w.text = append(w.text, ',')
 		}
-		err := w.open(&r.Plain.Results[i])
+		result = r.At(i)
+		err := w.open(&result)
 		if err == nil && r.Form == api.Each && !r.Receipts[i].IsZero() {
 			w.text, err = r.Receipts[i].AppendJSON(append(w.text, `,"receipt":`...))
 		}
@@ -57,7 +61,7 @@ func (r *Results) write(to io.Writer) error {
 			return err
 		}
 	}
-	if r.Plain.Behind {
+	if r.Behind {
 		w.text = append(w.text, `,"behind":true`...)
 	}
 	w.text = append(w.text, "}\n"...)

@@ -22,7 +22,7 @@ func TestResultsAreWrittenAsTheirTypeSays(t *testing.T) {
 	}
 	for _, plain.Behind = range []bool{false, true} {
 		var got, want bytes.Buffer
-		if WriteJSON(&got, &Results{Plain: plain}) != nil || WriteJSON(&want, &plain) != nil || got.String() != want.String() {
+		if WriteJSON(&got, &Results{Count: len(plain.Results), At: func(i int) api.Result { return plain.Results[i] }, Behind: plain.Behind}) != nil || WriteJSON(&want, &plain) != nil || got.String() != want.String() {
 			t.Errorf("got %.500s, want %.500s", &got, &want)
 		}
 	}

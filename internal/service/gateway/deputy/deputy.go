@@ -142,12 +142,25 @@ func (c *Clients) deputyFor(ctx context.Context, deadline time.Time, entries []l
 	return deputy
 }
 
-// CommitBy is that of a client.
-func (c *Clients) CommitBy(ctx context.Context, deadline time.Time, entries ...ledger.Entry) ([]client.Result, error) {
+// Memory is that of both clients.
+func (c *Clients) Memory() int64 {
+	if deputy := c.deputy.Load(); deputy != nil {
+		return c.own.Memory() + deputy.Memory()
+	}
+	return c.own.Memory()
+}
+
+// BeginCommit is that of a client. With a deputy, the first half does all the waiting.
+func (c *Clients) BeginCommit(ctx context.Context, deadline time.Time, entries []ledger.Entry) (wait func() ([]client.Result, error)) {
 	deputy := c.deputyFor(ctx, deadline, entries)
 	if deputy == nil {
-		return c.own.CommitBy(ctx, deadline, entries...)
+		return c.own.BeginCommit(ctx, deadline, entries)
 	}
+	results, err := c.commitThrough(ctx, deputy, deadline, entries)
+	return func() ([]client.Result, error) { return results, err }
+}
+
+func (c *Clients) commitThrough(ctx context.Context, deputy *client.Client, deadline time.Time, entries []ledger.Entry) ([]client.Result, error) {
 	results, err := deputy.CommitBy(ctx, deadline, entries...)
 	if errors.Is(err, client.ErrOverloaded) {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/logcache"
@@ -31,9 +32,16 @@ type merge struct {
 
 // indexOf writes the run of a segment's postings, which are by position.
 func (s *Store) indexOf(from, to client.Cursor, origin uint64, postings []posting) (*run, error) {
-	postings = slices.Concat(postings, covering(from, to))
 	return writeRun(s.index, from, to, runLayout{origin: origin}, func(add func(posting)) error {
-		for _, i := range byList(postings) {
+		order := byList(postings)
+		before := sort.Search(len(order), func(i int) bool { return postings[order[i]].list > coveredList })
+		for _, i := range order[:before] {
+			add(postings[i])
+		}
+		for _, p := range covering(from, to) {
+			add(p)
+		}
+		for _, i := range order[before:] {
 			add(postings[i])
 		}
 		return nil

@@ -56,13 +56,13 @@ var errRetired = errors.New("the file has been replaced")
 
 // writeRun makes a run of the postings that fill adds, in order.
 func writeRun(folder *logcache.Folder, from, to client.Cursor, l runLayout, fill func(add func(posting)) error) (*run, error) {
-	var keys []uint64
+	var keys keySieveWriter
 	part, err := folder.Write(from, to, &l, func(d *logcache.Draft) error {
 		tree := treeWriter{draft: d}
 		err := fill(func(p posting) {
 			tree.add(0, p)
-			if l.postings++; isKeyList(p.list) && len(keys) <= maxSievedKeys {
-				keys = append(keys, p.list)
+			if l.postings++; isKeyList(p.list) {
+				keys.add(p.list)
 			}
 		})
 		tree.finish()
@@ -71,7 +71,7 @@ func writeRun(folder *logcache.Folder, from, to client.Cursor, l runLayout, fill
 	if err != nil {
 		return nil, err
 	}
-	return &run{Part: part, runLayout: l, keys: keySieveOf(keys)}, nil
+	return &run{Part: part, runLayout: l, keys: keys.finish()}, nil
 }
 
 // treeWriter has the unfinished node of each level. None of them is empty.

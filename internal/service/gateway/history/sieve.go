@@ -80,16 +80,44 @@ const maxSievedKeys = 1 << 22
 
 func isKeyList(list uint64) bool { return list-list%listsOfAKind == keyLists }
 
-func keySieveOf(lists []uint64) keySieve {
-	if len(lists) > maxSievedKeys {
-		return nil
+// keySieveWriter makes a sieve from ascending lists. They are hashes, so the first few show about how many will follow. If payers have
+// chosen them to mislead, searches are only slower.
+type keySieveWriter struct {
+	first []uint64
+	sieve keySieve
+}
+
+const sampledKeys = 1 << 12
+
+func (w *keySieveWriter) add(list uint64) {
+	if len(w.first) == sampledKeys {
+		w.sieve.add(list)
+	} else if w.first = append(w.first, list); len(w.first) == sampledKeys {
+		w.begin((listsOfAKind - 1) / (list%listsOfAKind/sampledKeys + 1))
 	}
-	s := make(keySieve, len(lists)/postingsInAWord+1)
-	for _, list := range lists {
+}
+
+func (w *keySieveWriter) begin(keys uint64) {
+	if keys <= maxSievedKeys {
+		w.sieve = make(keySieve, keys/postingsInAWord+1)
+	}
+	for _, list := range w.first {
+		w.sieve.add(list)
+	}
+}
+
+func (w *keySieveWriter) finish() keySieve {
+	if len(w.first) < sampledKeys {
+		w.begin(uint64(len(w.first)))
+	}
+	return w.sieve
+}
+
+func (s keySieve) add(list uint64) {
+	if s != nil {
 		m := markOf(list)
 		s[m.word%len(s)] |= m.bits
 	}
-	return s
 }
 
 func (s keySieve) mayHave(list uint64) bool {

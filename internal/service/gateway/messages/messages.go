@@ -137,6 +137,14 @@ func readMessage(body io.Reader, length int64) ([]byte, *api.Problem) {
 	return data, nil
 }
 
+// memoryFor returns about what a message takes until it is answered, besides its entries in the client. It needs no parsing, since the name of
+// every kind of transaction has TxInf in it.
+func memoryFor(message []byte) int64 {
+	const request, transaction, tags = 24 << 10, 1200, 2
+	transactions := min(bytes.Count(message, []byte("TxInf"))/tags, iso20022.MaxTransactions)
+	return int64(request + max(len(message), len(message)/2+transaction*transactions))
+}
+
 // SubmitMessage answers with the status of each transaction, once all are final or the wait has run out.
 func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnswer, error) {
 	data, p := admission.Receive(ctx, &in.Upload, func(body io.Reader) ([]byte, *api.Problem) { return readMessage(body, in.Request.ContentLength) })
@@ -144,7 +152,15 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	who, size := admission.ShareOf(in.Request), int64(len(data))
-	if iso20022.MayPay(data) {
+	pays := iso20022.MayPay(data)
+	release, p := who.Reserve(memoryFor(data), pays)
+	if p != nil && pays {
+		return nil, admission.RefusePayments(ctx, p)
+	} else if p != nil {
+		return nil, p
+	}
+	defer release()
+	if pays {
 		done, p := admission.Paying(ctx, size)
 		if p != nil {
 			return nil, p
@@ -176,6 +192,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, p
 	}
 	x, waiting := s.exchangeOf(ctx, message, in.OnlyLogged), ctx
+	x.text = data
 	inTime := func() *api.Problem { return cmp.Or(view.EndedEarly(waiting), s.CheckInTime(x.due.Load())) }
 	if message.Family == iso20022.StatusReport || message.Family == iso20022.Inquiry { // its payments' time runs out while it waits here
 		var cancel context.CancelFunc
@@ -188,7 +205,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, err
 	}
 	if len(x.postponed) > 0 {
-		s.queue(&queued{in.Request, data, now, x.postponed})
+		s.queue(&queued{in.Request, x.text, now, x.postponed})
 	}
 	return s.report(in.Request, message, x.statuses, inTime), nil
 }

@@ -20,7 +20,11 @@ func (x *exchange) settle(ctx context.Context, logSound func(context.Context, []
 	if err := x.withinLimits(ctx, slices.Concat(sound, x.needing(submitRejection))); err != nil {
 		return err
 	}
-	if err := logSound(ctx, x.submittable(ctx, sound)); err != nil {
+	submittable := x.submittable(ctx, sound)
+	if len(x.postponed) == 0 {
+		x.text = nil
+	}
+	if err := logSound(ctx, submittable); err != nil {
 		return err
 	}
 	overtime, _ := x.overtime(ctx)
@@ -166,6 +170,7 @@ func (x *exchange) log(ctx context.Context, indexes []int, commit func([]ledger.
 		switch r, f := results[ends[k]], &x.facts[i]; {
 		case isWhole(entries, results, ends[k]) && (verdicts[k].action == submitItself || verdicts[k].action == submitRejection):
 			f.taken, f.holder = r, &holder{likeness: same, Logged: ledger.Logged{Entry: entries[ends[k]], Position: r.Position, Outcome: r.Outcome, Time: r.Time}}
+			f.holder.Memo, f.holder.Condition = "", nil // they would only take memory while the payee answers
 		case r.Status == client.Conflict && r.Position == 0:
 			barred, stopped[i] = append(barred, i), verdicts[k].action
 		case r.Position != 0:

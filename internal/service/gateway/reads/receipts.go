@@ -27,7 +27,7 @@ func (s *Service) ReceiptsAt(ctx context.Context, in *positionsInput) (*call.Ans
 	case err != nil:
 		return nil, err
 	}
-	answer := &call.Results{Plain: api.Results{Results: make([]api.Result, len(receipts))}, Form: in.Receipts, Receipts: receipts}
+	results := make([]api.Result, len(receipts))
 	for i, proved := range receipts {
 		r, err := proved.Receipt()
 		if err != nil {
@@ -36,8 +36,9 @@ func (s *Service) ReceiptsAt(ctx context.Context, in *positionsInput) (*call.Ans
 		if !r.Concerns(s.Processor) {
 			return nil, foreign
 		}
-		answer.Plain.Results[i] = api.ResultOf(r)
+		results[i] = api.ResultOf(r)
 	}
+	answer := &call.Results{Count: len(results), At: func(i int) api.Result { return results[i] }, Form: in.Receipts, Receipts: receipts}
 	return &call.Answer[*call.Results]{Body: answer}, nil
 }
 

@@ -62,7 +62,7 @@ func (e *Env) EndStep() (Effects, time.Time) {
 	}
 	e.Transit.endStep()
 	effects := e.Out
-	e.Out, e.spare = Effects{Answers: e.spare[:0]}, effects.Answers
+	e.Out, e.spare = Effects{Answers: e.spare}, Reusable(e, effects.Answers)
 	return effects, e.deadline
 }
 
@@ -118,6 +118,16 @@ func (e *Env) Secret() (secret [32]byte) {
 
 // Trim lets go of the buffers for answers.
 func (e *Env) Trim() { e.spare, e.Out.Answers = nil, append([]Answer(nil), e.Out.Answers...) }
+
+// Reusable returns a block's buffer emptied, or nil if it is larger than a log that keeps up needs. After a stall, one block can have
+// all that was pending, and its buffers would stay while as much becomes pending again.
+func Reusable[T any](e *Env, buffer []T) []T {
+	const least, part = 1 << 16, 4
+	if cap(buffer) > max(least, e.Config.MaxPending/part) {
+		return nil
+	}
+	return buffer[:0]
+}
 
 // RoomFor makes room for n more elements in one step. Append grows a long slice by a quarter at a time, so
 // the first burst would copy it again and again, into fresh pages, while its answers wait.

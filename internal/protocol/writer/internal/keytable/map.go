@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-ledger/tidewater/canon"
-	"github.com/tidewater-ledger/tidewater/internal/protocol/writer/internal/env"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -14,9 +13,12 @@ import (
 type Map[V any] struct {
 	salt  uint64 // secret, so that nobody can choose keys that collide
 	table table
-	slots []slot[V]
+	pages [][]slot[V] // all but the last are full, so that growing copies little and leaves little spare
+	slots uint32
 	free  []uint32 // numbers of slots, from 1
 }
+
+const pageSlots = 1 << 12
 
 type slot[V any] struct {
 	key   ledger.Key
@@ -27,6 +29,10 @@ type slot[V any] struct {
 func NewMap[V any](seed [32]byte) Map[V] {
 	salt := canon.Sum("askers", seed[:])
 	return Map[V]{salt: binary.LittleEndian.Uint64(salt[:])}
+}
+
+func (m *Map[V]) slot(number uint32) *slot[V] {
+	return &m.pages[(number-1)/pageSlots][(number-1)%pageSlots]
 }
 
 func (m *Map[V]) tag(key ledger.Key) uint32 { return uint32(hashOf(key, m.salt)) }
@@ -45,7 +51,7 @@ func (m *Map[V]) find(key ledger.Key) (cell int, number uint32) {
 	t, tag := &m.table, m.tag(key)
 	for i := t.home(tag); t.used > 0 && t.cells[i] != 0; i = t.next(i) {
 		number := uint32(t.cells[i])
-		if uint32(t.cells[i]>>32) == tag && m.slots[number-1].key == key {
+		if uint32(t.cells[i]>>32) == tag && m.slot(number).key == key {
 			return i, number
 		}
 	}
@@ -61,17 +67,22 @@ func (m *Map[V]) Get(key ledger.Key) (value V, found bool) {
 	if number == 0 {
 		return value, false
 	}
-	return m.slots[number-1].value, true
+	return m.slot(number).value, true
 }
 
 // Add takes a key that is not there.
 func (m *Map[V]) Add(key ledger.Key, value V) {
 	if len(m.free) == 0 {
-		m.slots = append(env.RoomFor(m.slots, 1), slot[V]{})
-		m.free = append(m.free, uint32(len(m.slots)))
+		if m.slots%pageSlots == 0 {
+			m.pages = append(m.pages, make([]slot[V], 0, min(m.slots, pageSlots)))
+		}
+		last := &m.pages[len(m.pages)-1]
+		*last = append(*last, slot[V]{})
+		m.slots++
+		m.free = append(m.free, m.slots)
 	}
 	number := m.free[len(m.free)-1]
-	m.free, m.slots[number-1] = m.free[:len(m.free)-1], slot[V]{key, value}
+	m.free, *m.slot(number) = m.free[:len(m.free)-1], slot[V]{key, value}
 	if 2*m.table.used >= len(m.table.cells) {
 		m.table.grow(32)
 	}
@@ -94,7 +105,7 @@ func (m *Map[V]) Remove(keys []ledger.Key) {
 
 // Trim gives up the spare room of a map that is mostly empty.
 func (m *Map[V]) Trim() {
-	if m.Len() < len(m.slots)/8 {
+	if m.Len() < int(m.slots/8) {
 		small := Map[V]{salt: m.salt}
 		for key, value := range m.All {
 			small.Add(key, value)
@@ -107,7 +118,7 @@ func (m *Map[V]) Trim() {
 func (m *Map[V]) All(yield func(ledger.Key, V) bool) {
 	for _, cell := range m.table.cells {
 		number := uint32(cell)
-		if number > 0 && !yield(m.slots[number-1].key, m.slots[number-1].value) {
+		if number > 0 && !yield(m.slot(number).key, m.slot(number).value) {
 			return
 		}
 	}
