@@ -23,6 +23,9 @@ const unaskedAge, unaskedBytes = time.Second, 16 << 20
 // at once, and their receipts must still be at hand when the caller comes for them. A plain transfer takes about half of it.
 const pendingBytes = 256
 
+// collectingTime is how long callers are given to come for their receipts, before a block may give way to what is pending.
+const collectingTime = time.Second
+
 // blocks is the processor's updates that the client has lately verified, each with its own votes. Their receipts need no validator.
 type blocks struct {
 	mu         sync.RWMutex
@@ -40,6 +43,7 @@ type block struct {
 	*proof.Cutter
 	last  uint64 // position
 	added int64
+	came  time.Time    // by the machine's clock
 	rests proof.Sealed // on which its receipts rest
 }
 
@@ -66,7 +70,7 @@ func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster
 			kept = false
 		}
 		if !kept {
-			b := &block{proof.NewCutterUnder(later, u, roster.Amendments), u.Header.Position, bs.now, u.Sealed}
+			b := &block{proof.NewCutterUnder(later, u, roster.Amendments), u.Header.Position, bs.now, time.Now(), u.Sealed}
 			if later != nil {
 				b.rests = later.Sealed
 			}
@@ -80,8 +84,22 @@ func (bs *blocks) add(u *proof.Update, later *proof.Later, roster *ledger.Roster
 	return cutter
 }
 
+func (bs *blocks) room() int {
+	return max(blockBytes, min(bs.maxPending, math.MaxInt/pendingBytes)*pendingBytes)
+}
+
+// giveWay shares the room with pending entries, which take some memory, and of which the oldest has waited for some time. None of them is
+// in a block that came before that.
+func (bs *blocks) giveWay(memory int64, waited time.Duration) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for int64(bs.bytes) > max(int64(bs.room())-memory, unaskedBytes) && time.Since(bs.byAge[0].came) > waited+collectingTime {
+		bs.drop(bs.byAge[0])
+	}
+}
+
 func (bs *blocks) keepsOldest() bool {
-	age, room := time.Duration(bs.now-bs.byAge[0].added), max(blockBytes, min(bs.maxPending, math.MaxInt/pendingBytes)*pendingBytes)
+	age, room := time.Duration(bs.now-bs.byAge[0].added), bs.room()
 	if age > unaskedAge && time.Duration(bs.now-bs.asked.Load()) > blockAge {
 		room = unaskedBytes
 	}

@@ -107,8 +107,27 @@ func (s *Set) Take(limit int) (front Entries) {
 		*q = Entries{Payload: q.Payload[:0], Waiters: q.Waiters[:0]}
 	} else {
 		q.drop(size, count)
+		s.passed += roomOf(size, count)
+	}
+	if spare := s.passed + roomOf(cap(q.Payload)-len(q.Payload), cap(q.Waiters)-len(q.Waiters)); spare > max(mostSpare, 2*roomOf(len(q.Payload), len(q.Waiters))) {
+		s.compact()
 	}
 	return front
+}
+
+// mostSpare is the room that a short queue may keep. A backlog would leave it ten times that, while its bundles need as much again.
+const mostSpare = 8 << 20
+
+func roomOf(payload, waiters int) int {
+	const waiterBytes = 32
+	return payload + waiterBytes*waiters
+}
+
+// compact moves the queue into room of its own size.
+func (s *Set) compact() {
+	queued := s.queue
+	s.queue, s.passed = Entries{}, 0
+	s.queue.Extend(queued)
 }
 
 // PutBack returns entries that were taken to the front of the queue.
