@@ -1,7 +1,9 @@
 package client
 
 import (
+	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
@@ -111,4 +113,26 @@ func TestFewBlocksAreKeptUntilOneIsLookedFor(t *testing.T) {
 	if load(); bs.bytes < blockBytes*9/10 {
 		t.Errorf("only %d bytes are kept for one who asks", bs.bytes)
 	}
+}
+
+func TestOnlyBlocksThatNobodyWaitsForGiveWayToPendingEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for seed := range uint64(50) {
+			random, credits := rand.New(rand.NewPCG(seed, 0)), make([]byte, 1<<19)
+			var bs blocks
+			for position := range uint64(200) { // about 10 MiB a second
+				u := &proof.Update{Credits: credits, Salts: credits[:1]}
+				u.Header.Position, u.Header.Time = position+1, time.Now().UnixNano()
+				bs.find(1)
+				bs.add(u, nil, new(ledger.Roster))
+				time.Sleep(time.Second / 10)
+			}
+			memory, waited, each := random.Int64N(2*blockBytes), random.IntN(80), bs.byAge[0].Size() // waited is in blocks
+			had := len(bs.byAge)
+			bs.giveWay(memory, time.Duration(waited)*time.Second/10)
+			if want := min(had, max(waited+10, int(max(blockBytes-memory, unaskedBytes))/each)); len(bs.byAge) != want {
+				t.Fatalf("seed %d: %d of %d blocks are kept, and not %d", seed, len(bs.byAge), had, want)
+			}
+		}
+	})
 }

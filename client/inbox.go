@@ -61,6 +61,7 @@ type inbox struct {
 	pending  int       // entries that are accepted and unanswered
 	oldest   time.Time // when the first of those was accepted; never later than that
 	answered uint64    // entries, ever
+	pace     pace
 	closed   bool
 	waiting  []mail // each for one turn of the loop
 	spare    []mail
@@ -133,6 +134,7 @@ func (b *inbox) follow(r room) {
 
 // accept counts entries as pending, if there is room. Like add, it needs mu.
 func (b *inbox) accept(s *submission) error {
+	carried := b.pace.within(min(lateTransits*b.room.transit, longestPatience), s.at, b.answered)
 	switch {
 	case b.closed:
 		return ErrClosed
@@ -140,7 +142,7 @@ func (b *inbox) accept(s *submission) error {
 		return ErrOverloaded
 	case s.bulk > 0 && s.of.bulk.Load()+s.bulk > leastBulk && (b.bulk.Load() >= 2*b.room.bulk() || s.of.bulk.Load() >= b.room.bulk()):
 		return ErrOverloaded
-	case s.of.entries.Load() >= quietBacklog && b.pending >= max(b.most/latePart, leastWhileLate) && s.at.Sub(b.oldest) > b.room.patience():
+	case s.of.entries.Load() >= quietBacklog && b.pending >= max(b.most/latePart, leastWhileLate, carried) && s.at.Sub(b.oldest) > b.room.patience():
 		return ErrOverloaded
 	case b.pending == 0:
 		b.oldest = s.at

@@ -96,7 +96,7 @@ func TestAnAmendmentOfAProcessorsKeyIsPendingUntilNoPayerCanMissIt(t *testing.T)
 	for since, want := range map[time.Duration]Status{c.memoLag: Pending, c.memoLag + 1: Committed} {
 		results := []Result{{Status: Committed, Outcome: ledger.Posted, Position: 1}}
 		c.progress.Time = int64(since)
-		if err := c.settleKeys(atOnce(), []ledger.Entry{a.Entry(ledger.Key{})}, results); results[0].Status != want || (err != nil) != (want == Pending) {
+		if err := c.settleKeys(atOnce(), replacingKeys([]ledger.Entry{a.Entry(ledger.Key{})}), results); results[0].Status != want || (err != nil) != (want == Pending) {
 			t.Errorf("after %v it is %v, with the error %v", since, results[0].Status, err)
 		}
 	}

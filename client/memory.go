@@ -3,7 +3,7 @@ package client
 import "github.com/tidewater-ledger/tidewater/ledger"
 
 // plainMemory is about the most that a pending entry takes besides its texts. A third of it is needed only as its block is taken in.
-const plainMemory = 280
+const plainMemory = 256
 
 // memoryForTexts counts each text in a bundle and in a block. A memo is also kept unencrypted, with all the entries of its submission.
 func memoryForTexts(entries []ledger.Entry) (bytes int64) {

@@ -12,8 +12,8 @@ import (
 
 // MaxPending suits a log that keeps up. One that does not would take minutes over so many, and whatever was accepted next would wait
 // behind them all. So while an entry is late, a submission is accepted only if less than a part of MaxPending is pending, or its
-// own Backlog is quiet. That part is never small, so a few entries that are stuck shut nobody out. A Backlog that stays quiet goes
-// ahead of the others.
+// own Backlog is quiet. That part is never small, so a few entries that are stuck shut nobody out. Nor is it less than the log has answered
+// in the last lateTransits, or each bundle that misses its slot would let a slow log run dry. A Backlog that stays quiet goes ahead of the others.
 const (
 	// An entry is late after lateTransits, but not before lateAfter, and always after longestPatience.
 	lateAfter, lateTransits, longestPatience = 2 * time.Second, 2, 16 * time.Second
@@ -59,4 +59,24 @@ func (c *Client) Carrying() int64 {
 	c.inbox.mu.Lock()
 	defer c.inbox.mu.Unlock()
 	return c.inbox.room.loggedIn(c.inbox.room.transit)
+}
+
+// pace remembers how a count has grown.
+type pace []count
+
+type count struct {
+	at    time.Time
+	value uint64
+}
+
+// within notes the count, and returns by how much it is known to have grown in the last while.
+func (p *pace) within(while time.Duration, now time.Time, value uint64) int {
+	const every = 100 * time.Millisecond
+	for len(*p) > 0 && now.Sub((*p)[0].at) > while {
+		*p = (*p)[1:]
+	}
+	if n := len(*p); n == 0 || now.Sub((*p)[n-1].at) >= every {
+		*p = append(*p, count{now, value})
+	}
+	return int(value - (*p)[0].value)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -76,10 +75,9 @@ func TestStragglersDoNotLetASlowLogRunDry(t *testing.T) {
 		}
 		least = min(least, 100*l.submitted/steps)
 	}
-	if least < 45 {
-		t.Errorf("it accepts only %d%% of the load", least)
+	if least < 95 {
+		t.Errorf("it accepts %d%% of the load", least)
 	}
-	expected.Require(t, least >= 95, "it accepts %d%% of the load", least)
 }
 
 func TestTheRoomForMemosFollowsTheQuotaAndTheTransitWithinLimits(t *testing.T) {

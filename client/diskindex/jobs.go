@@ -60,21 +60,20 @@ func (x *Index) beginSave() {
 func sorted(records *writer.MemoryIndex, salt uint64) source {
 	type place struct {
 		hash   uint64
-		offset int64
+		number int
 	}
-	order, slots := make([]place, 0, records.Len()), make([]byte, 0, int64(records.Len())*slotBytes)
+	order, slot := make([]place, 0, records.Len()), make([]byte, 0, slotBytes)
 	for record := range records.All {
-		order = append(order, place{hashOf(record.Key[:], salt), int64(len(slots))})
-		slots = canon.Append(append(append(slots, 1), record.Key[:]...), record)
+		order = append(order, place{hashOf(record.Key[:], salt), len(order)})
 	}
 	slices.SortFunc(order, func(a, b place) int { return cmp.Compare(a.hash, b.hash) })
 	return func() ([]byte, uint64, error) {
 		if len(order) == 0 {
 			return nil, 0, nil
 		}
-		next := order[0]
-		order = order[1:]
-		return slots[next.offset:][:slotBytes], next.hash, nil
+		record, hash := records.At(order[0].number), order[0].hash
+		order, slot = order[1:], canon.Append(append(append(slot[:0], 1), record.Key[:]...), record)
+		return slot, hash, nil
 	}
 }
 

@@ -30,3 +30,14 @@ func TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLimitHoldsUnlessTheCollectorWouldNeverRest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 1000 {
+		live := random.Uint64N(1 << random.IntN(36))
+		limit := uint64(limitFor(328*mib, live, 20*mib))
+		if live < 270*mib && limit != 328*mib || limit < live+20*mib+max(live/10, 24*mib) {
+			t.Fatalf("%d live MiB get a limit of %d", live/mib, limit/mib)
+		}
+	}
+}

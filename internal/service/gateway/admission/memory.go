@@ -10,7 +10,7 @@ import (
 // client, whether or not anyone still waits for them, and what requests have reserved. See journal/a-gateway-in-400-mb.md.
 const (
 	// The room is memoryForAnEntry times --max-pending, and no less than leastMemory. That is enough for as many plain transfers.
-	memoryForAnEntry, leastMemory = 320, 160 << 20
+	memoryForAnEntry, leastMemory = 256, 160 << 20
 	// Payments cannot take spareMemory, which comes on top. So they shut out no answers to others' payments, and no token that has under littleMemory.
 	spareMemory, littleMemory = 32 << 20, 4 << 20
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
@@ -21,7 +22,7 @@ func TestARevocationHoldsAfterTheWaitHasRunOut(t *testing.T) {
 	revoke()
 	// This gateway has neither a client nor a key, so it cannot go any further unnoticed.
 	g := New(new(view.View), 1, nil)
-	if _, err := g.Commit(ctx, []ledger.Entry{{Key: ledger.KeyOf(1)}}); !errors.Is(err, context.Canceled) {
+	if _, err := g.CommitBy(ctx, time.Time{}, []ledger.Entry{{Key: ledger.KeyOf(1)}}); !errors.Is(err, context.Canceled) {
 		t.Errorf("a transfer got %v", err)
 	}
 }

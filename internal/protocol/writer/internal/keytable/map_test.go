@@ -31,8 +31,8 @@ func TestMapAgreesWithGosOwn(t *testing.T) {
 			}
 			most = max(most, len(want))
 		}
-		if !maps.Equal(maps.Collect(got.All), want) || len(got.slots) != most {
-			t.Errorf("%d keys: the contents differ, or %d slots were made for at most %d at once", keys, len(got.slots), most)
+		if !maps.Equal(maps.Collect(got.All), want) || int(got.slots) != most {
+			t.Errorf("%d keys: the contents differ, or %d slots were made for at most %d at once", keys, got.slots, most)
 		}
 	}
 }

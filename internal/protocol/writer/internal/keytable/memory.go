@@ -201,6 +201,9 @@ func (m *MemoryIndex) All(yield func(*env.Record) bool) {
 	}
 }
 
+// At returns the record that All yields after so many others.
+func (m *MemoryIndex) At(n int) *env.Record { return &m.pages[n/pageRecords][n%pageRecords] }
+
 // Warm readies the cache for a Get of up to Stride keys.
 func (m *MemoryIndex) Warm(keys ...ledger.Key) {
 	if len(m.unasked) > 0 {
