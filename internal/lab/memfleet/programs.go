@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -150,8 +149,9 @@ func (f *Fleet) Gateway(p ledger.ProcessorID, c gateway.Config) *Gateway {
 	g.Log, g.Caller = f.log("gateway-", p, "-", address), &api.Caller{URL: "http://" + address, Token: strings.TrimSpace(string(token)), HTTP: f.HTTP}
 	c.Genesis, c.Processor, c.DataDir, c.Dial = f.Genesis, p, g.DataDir, g.dial
 	c.KeyFile, c.TokenFile, c.RosterFile = f.Dir.ProcessorKey(p), cmp.Or(c.TokenFile, f.Dir.GatewayGrants(p)), config.RosterFileOf(f.Dir.ProcessorKey(p))
-	c.SettlementAccounts = make([]api.AccountRange, 1)
-	f.must(c.SettlementAccounts[0].UnmarshalText(fmt.Appendf(nil, "%d:0-%d", p, ledger.MaxAccounts-1)))
+	if c.SettlementAccounts == nil {
+		c.SettlementAccounts = []api.AccountRange{{First: ledger.Account{Processor: p}, Last: ledger.MaxAccounts - 1}}
+	}
 	g.run = func(ctx context.Context, log *slog.Logger) error {
 		listener, err := g.Listen(ctx, address)
 		if err != nil {

@@ -3,22 +3,27 @@ package mounted
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// folderWatch follows what happens to the names in some folders. It learns nothing where the kernel has no watch to spare, of a folder
+// folderWatch numbers what happens to the names in some folders. It learns nothing where the kernel has no watch to spare, of a folder
 // before it has been given it, or of another machine's doings.
 type folderWatch struct {
-	begun   bool
-	fd      int
-	watches []int
-	target  entry
-	renamed map[entry]bool // of each name that has been touched, whether a rename to it came last
+	begun  bool
+	fd     int
+	path   []entry // the links, and then the target
+	events uint64
+	last   map[entry]event
+	since  map[int]uint64 // of each watch, the event after which it has missed none
 }
 
 type entry struct {
@@ -26,39 +31,62 @@ type entry struct {
 	name  string
 }
 
-// take reports whether anything has been seen to happen to a target since the last call, and whether the last of that was a rename to it.
-// From now on it watches the target's folder and those of some links, any of which may be replaced by a file.
-func (w *folderWatch) take(links []string, target string) (renamed, touched bool) {
+type event struct {
+	number uint64
+	mask   uint32
+}
+
+// watch turns to the folders of a target and of the links to it.
+func (w *folderWatch) watch(links []string, target string) {
 	if !w.begun {
 		var err error
 		if w.fd, err = syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC); err != nil {
-			return false, false
+			return
 		}
-		w.begun, w.renamed = true, map[entry]bool{}
+		w.begun, w.last = true, map[entry]event{}
 	}
 	const changes = syscall.IN_CREATE | syscall.IN_MODIFY | syscall.IN_DELETE | syscall.IN_MOVE
-	former := w.watches
-	w.watches = nil
+	w.path = nil
 	for _, path := range append(slices.Clip(links), target) {
-		watch, _ := syscall.InotifyAddWatch(w.fd, filepath.Dir(path), changes) // a folder keeps its number, and no event has that of a failure
-		w.watches, w.target = append(w.watches, watch), entry{watch, filepath.Base(path)}
+		watch, _ := syscall.InotifyAddWatch(w.fd, filepath.Dir(path), changes) // a folder keeps its number, and a failure gives -1
+		w.path = append(w.path, entry{watch, filepath.Base(path)})
 	}
-	for _, watch := range former {
-		if !slices.Contains(w.watches, watch) {
+	w.drain()
+	former := w.since
+	w.since = map[int]uint64{}
+	for _, e := range w.path {
+		if since, watched := former[e.watch]; watched {
+			w.since[e.watch] = since
+		} else if e.watch >= 0 {
+			w.since[e.watch] = w.events
+		}
+	}
+	for watch := range former {
+		if _, kept := w.since[watch]; !kept {
 			_, _ = syscall.InotifyRmWatch(w.fd, uint32(watch))
 		}
 	}
-	w.drain()
-	renamed, touched = w.renamed[w.target]
-	clear(w.renamed)
-	return renamed, touched
 }
 
-// touchedSince reports whether anything has happened to the target since take, whose next call still learns of it.
-func (w *folderWatch) touchedSince() bool {
-	w.drain()
-	_, touched := w.renamed[w.target]
-	return touched
+func (w *folderWatch) order() (o order) {
+	if w.drain(); len(w.path) == 0 {
+		return o
+	}
+	links, target := w.path[:len(w.path)-1], w.path[len(w.path)-1]
+	if o.touched = w.last[target].number; w.last[target].mask&syscall.IN_MOVED_TO != 0 {
+		o.placed = o.touched
+	}
+	since, watched := w.since[target.watch]
+	for _, link := range links {
+		if made := w.last[link].number; watched && made > max(since, o.touched) {
+			o.placed = max(o.placed, made)
+		}
+	}
+	return o
+}
+
+func (w *folderWatch) forgetOthers() {
+	maps.DeleteFunc(w.last, func(e entry, _ event) bool { return !slices.Contains(w.path, e) })
 }
 
 func (w *folderWatch) drain() {
@@ -71,10 +99,10 @@ func (w *folderWatch) drain() {
 		for events := buffer[:n]; len(events) > 0; {
 			mask, end := binary.NativeEndian.Uint32(events[maskAt:]), syscall.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[lengthAt:])
 			name := string(bytes.TrimRight(events[syscall.SizeofInotifyEvent:end], "\x00"))
-			if mask&syscall.IN_Q_OVERFLOW != 0 { // a write may have followed any rename
-				clear(w.renamed)
+			if w.events++; mask&syscall.IN_Q_OVERFLOW != 0 { // a write may have followed any placing
+				clear(w.last)
 			} else {
-				w.renamed[entry{int(int32(binary.NativeEndian.Uint32(events))), name}] = mask&syscall.IN_MOVED_TO != 0
+				w.last[entry{int(int32(binary.NativeEndian.Uint32(events))), name}] = event{w.events, mask}
 			}
 			events = events[end:]
 		}
@@ -86,6 +114,16 @@ func (w *folderWatch) close() {
 		w.begun = false
 		_ = syscall.Close(w.fd)
 	}
+}
+
+// isBeingWritten reports whether a process of this machine has the file open for writing. The kernel tells that only to its owner, by refusing a lease.
+func isBeingWritten(file *os.File) (writing, known bool) {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // as closing it does too
+	}
+	writing = errors.Is(err, unix.EAGAIN)
+	return writing, writing || err == nil
 }
 
 // changed returns when a file was last written, renamed or the like. No program can set that.

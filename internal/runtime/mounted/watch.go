@@ -1,54 +1,90 @@
 package mounted
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 )
 
-// Watched is a File that also tells whether its text is known to be whole: that it was finished elsewhere, and then put in place. Any other
-// text may be that of a copy that has stalled. So only a proof counts, and whatever goes unseen leaves the answer at no. It must be closed.
-// See journal/bugs/bug-1280-a-file-of-unknown-origin-passed-for-renamed.md.
+// State is what is known of a text.
+type State int
+
+// The states.
+const (
+	// Unproved may be a copy that has died half way.
+	Unproved State = iota
+	// Unfinished may be a copy that is still under way.
+	Unfinished
+	// Whole was put in place, by a rename or a link, after it was last written.
+	Whole
+)
+
+// Watched is a File that also tells the State of its text. Only a proof makes that Whole, so whatever goes unseen does not. Each reading
+// judges afresh, by the order of events or else by timestamps. It must be closed. See journal/bugs/bug-1340-a-finished-directory-was-never-taken-up.md.
 type Watched struct {
 	File
 	folders folderWatch
-	last    *os.File // is kept open, or the next file could get its inode
-	text    string
-	whole   bool
+	// placed is the text that was first read after a placing. Any other has been written since, as by another machine.
+	placing uint64
+	placed  string
 }
 
 // Read returns the text, or none and an error.
-func (w *Watched) Read() (text string, whole bool, _ error) {
+func (w *Watched) Read() (text string, _ State, _ error) {
 	links, target := follow(w.Path)
-	renamed, touched := w.folders.take(links, target)
+	w.folders.watch(links, target)
+	before := w.folders.order()
 	text, file, err := w.readOpen()
 	if err != nil {
-		w.whole = false
-		return "", false, err
+		w.isAsBefore(links, target, before)
+		return "", Unproved, err
 	}
-	now, _ := file.Stat()
-	before, _ := w.last.Stat() // it may be nil
-	named, _ := os.Lstat(target)
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return "", Unproved, err
+	}
+	writing, known := isBeingWritten(file)
+	whole := wasLinkedAfterwards(links, info, before.touched > 0)
+	if named, _ := os.Lstat(target); !w.isAsBefore(links, target, before) || !os.SameFile(info, named) || writing {
+		return text, Unfinished, nil
+	}
+	if before.placed > w.placing {
+		w.placing, w.placed = before.placed, text
+	}
 	switch {
-	case !os.SameFile(now, named) || w.folders.touchedSince(): // it has changed meanwhile
-		w.whole = false
-	case renamed && !mayBeWrittenElsewhere(now):
-		w.whole = true
-	case os.SameFile(now, before):
-		w.whole = w.whole && !touched && text == w.text
-	default:
-		w.whole = wasLinkedAfterwards(links, now, touched)
+	case whole || before.placed > 0 && text == w.placed && !mayBeWrittenElsewhere(info):
+		return text, Whole, nil
+	case !known && isFresh(info):
+		return text, Unfinished, nil
 	}
-	_ = w.last.Close()
-	w.last, w.text = file, text
-	return text, w.whole, nil
+	return text, Unproved, nil
+}
+
+// order has the numbers of two events, or zero for none.
+type order struct {
+	placed  uint64 // put the target in place, which is known not to have been touched since
+	touched uint64 // the last that happened to the target
+}
+
+// isAsBefore reports whether nothing has happened to the path during a reading. The events of other names are then of no more use.
+func (w *Watched) isAsBefore(links []string, target string, before order) bool {
+	after := w.folders.order()
+	if linksNow, targetNow := follow(w.Path); after != before || targetNow != target || !slices.Equal(linksNow, links) {
+		return false
+	}
+	w.folders.forgetOthers()
+	return true
 }
 
 // Close ends the watch.
-func (w *Watched) Close() {
-	_ = w.last.Close()
-	w.folders.close()
-}
+func (w *Watched) Close() { w.folders.close() }
+
+// isFresh stands in for isBeingWritten, where the system does not tell. A copy that has stalled for longer passes for one that has ended.
+func isFresh(file fs.FileInfo) bool { return time.Since(file.ModTime()).Abs() < time.Minute }
 
 // follow returns the links on a path, and the name that they lead to, which need not exist.
 func follow(path string) (links []string, target string) {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -103,6 +105,9 @@ var placings = map[string]func(s *site, text string){
 		s.tick(file)
 		s.link(file, s.path())
 	},
+	"linked at once, beside the last": func(s *site, text string) {
+		s.link(s.write(s.fresh(filepath.Dir(s.target())), text), s.path())
+	},
 	"by Kubernetes": func(s *site, text string) {
 		s.link(filepath.Dir(s.write(s.folder()+"/d", text)), s.conf()+"/..data")
 		s.link("..data/d", s.path())
@@ -123,7 +128,7 @@ func TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole(t *testing.T) {
 			if random.IntN(4) > 0 {
 				return
 			}
-			if text, whole, _ := w.Read(); whole && strings.HasPrefix(text, "half") {
+			if text, state, _ := w.Read(); state == Whole && strings.HasPrefix(text, "half") {
 				t.Fatalf("seed %d: %q is whole during %q", seed, text, done)
 			}
 		}
@@ -142,8 +147,8 @@ func TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole(t *testing.T) {
 				s.write(begin(s), text)
 			}
 			for range 2 {
-				if got, whole, err := w.Read(); got != text || whole != finished {
-					t.Fatalf("seed %d: after %q it reads %q, whole %t: %v", seed, done, got, whole, err)
+				if got, state, err := w.Read(); got != text || (state == Whole) != finished {
+					t.Fatalf("seed %d: after %q it reads %q, in state %d: %v", seed, done, got, state, err)
 				}
 			}
 		}
@@ -169,7 +174,51 @@ func TestARenameProvesNothingOnceEventsAreLost(t *testing.T) {
 		name = next
 	}
 	s.write(s.path(), "half")
-	if text, whole, err := w.Read(); text != "half" || whole {
-		t.Errorf("it reads %q, whole %t: %v", text, whole, err)
+	if text, state, err := w.Read(); text != "half" || state == Whole {
+		t.Errorf("it reads %q, in state %d: %v", text, state, err)
+	}
+}
+
+// A reading may meet an update at any point of either.
+func TestAReadingThatMeetsAPlacingSpoilsNoLaterOne(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 0)), &site{t: t, top: t.TempDir(), look: func() {}}
+	s.do(os.Mkdir(s.conf(), 0o700))
+	w := Watched{File: File{Path: s.write(s.path(), "first")}}
+	defer w.Close()
+	_, _, _ = w.Read()
+	for step := range 300 {
+		name, place := draw(random, placings)
+		text := fmt.Sprint("whole ", step)
+		var placed atomic.Bool
+		var reading sync.WaitGroup
+		reading.Go(func() {
+			for !placed.Load() {
+				_, _, _ = w.Read()
+			}
+		})
+		place(s, text)
+		placed.Store(true)
+		reading.Wait()
+		if got, state, err := w.Read(); got != text || state != Whole {
+			t.Fatalf("%s, it reads %q, in state %d: %v", name, got, state, err)
+		}
+	}
+}
+
+func TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen(t *testing.T) {
+	for name, place := range placings {
+		s := &site{t: t, top: t.TempDir(), look: func() {}}
+		s.do(os.Mkdir(s.conf(), 0o700))
+		s.write(s.path(), "first")
+		place(s, "half")
+		copying, err := os.OpenFile(s.path(), os.O_WRONLY, 0)
+		s.do(err)
+		w := Watched{File: File{Path: s.path()}}
+		_, open, _ := w.Read()
+		s.do(copying.Close())
+		_, closed, _ := w.Read()
+		if w.Close(); open != Unfinished || closed == Unfinished {
+			t.Errorf("%s, it is in state %d, and then %d", name, open, closed)
+		}
 	}
 }

@@ -31,9 +31,9 @@ func openDirectory(path string) (*directory, error) {
 	if d.routes.Store(new(messages.Routes)); path == "" {
 		return d, nil
 	}
-	text, _, err := d.file.Read()
+	text, state, err := d.file.Read()
 	if err == nil {
-		_, err = d.take(text, false)
+		_, err = d.take(text, state)
 	}
 	if err != nil {
 		d.file.Close()
@@ -48,17 +48,18 @@ func (d *directory) close() {
 	d.file.Close()
 }
 
-func (d *directory) take(text string, whole bool) (changed bool, _ error) {
-	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
-	if hash == d.routes.Load().SHA256 {
+func (d *directory) take(text string, state mounted.State) (changed bool, _ error) {
+	hash, unfinished := fmt.Sprintf("%x", sha256.Sum256([]byte(text))), state == mounted.Unfinished
+	if had := d.routes.Load(); hash == had.SHA256 {
+		d.routes.Store(&messages.Routes{Banks: had.Banks, SHA256: hash, Unfinished: had.Unfinished && unfinished})
 		return false, nil
 	}
 	banks, err := iso20022.ParseDirectory([]byte(text))
-	if err == nil && !whole {
+	if err == nil && state != mounted.Whole {
 		err = checkWhole(banks, d.routes.Load().Banks)
 	}
 	if err == nil {
-		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash})
+		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash, Unfinished: unfinished})
 	}
 	return err == nil, err
 }
@@ -77,7 +78,7 @@ func checkWhole(banks, before iso20022.Directory) error {
 
 // watchDirectory takes up changes until ctx ends. While the file is unusable, payments go by its last sound text.
 func (g *gateway) watchDirectory(ctx context.Context) {
-	d, remind := g.directory, rate.Sometimes{Interval: remindEvery}
+	d, remind, remindOfWriter := g.directory, rate.Sometimes{Interval: remindEvery}, rate.Sometimes{Interval: remindEvery}
 	if d.file.Path == "" {
 		return
 	}
@@ -88,14 +89,14 @@ func (g *gateway) watchDirectory(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		text, whole, err := d.file.Read()
+		text, state, err := d.file.Read()
 		if text != before {
 			before = text
 			continue
 		}
 		changed := false
 		if err == nil {
-			changed, err = d.take(text, whole)
+			changed, err = d.take(text, state)
 		}
 		if d.unusable.Store(err != nil); err != nil {
 			remind.Do(func() {
@@ -103,6 +104,11 @@ func (g *gateway) watchDirectory(ctx context.Context) {
 			})
 		} else if now := d.routes.Load(); changed {
 			g.Logger.Info("the directory has changed", "banks", len(now.Banks), "sha256", now.SHA256)
+		}
+		if d.routes.Load().Unfinished {
+			remindOfWriter.Do(func() {
+				g.Logger.Warn("the directory may still be being written, so payments for banks that it lacks stay pending", "file", d.file.Path)
+			})
 		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/client"
-	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -209,18 +208,36 @@ func TestAGatewayThatStartsBeforeItsProcessorJoinsRaisesNoAlarm(t *testing.T) {
 
 func TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt(t *testing.T) {
 	simulate(t, dinars, func(t *testing.T, n simulated) {
-		file := fileWith(t, "bic,account\nHARBNL2A,0:90\n")
-		copying, err := os.OpenFile(file, os.O_WRONLY|os.O_APPEND, 0)
-		must(t, err)
-		defer copying.Close()
-		b := &banks{payer: n.Gateway(0, gateway.Config{DirectoryFile: file}).Caller}
-		rest := time.AfterFunc(time.Minute, func() { _, _ = copying.WriteString("QUAYIE2D,1:90\n") })
-		defer rest.Stop()
-		report, _ := b.exchange(t, b.payer, messages+"?wait=3s", []byte(pacs008(routedCredit(tag("UETR", uuid.NewString())))))
-		status := report.statuses()
-		if status != "PDNG" && status != "RJCT AC01" {
-			t.Fatalf("the payment gets %s", status)
+		const payers, payees = "HARBNL2A,0:90\n", "QUAYIE2D,1:90\n"
+		halfWritten := func(p ledger.ProcessorID) (_ *api.Caller, finish func()) {
+			file := fileWith(t, "bic,account\n"+payers)
+			copying, err := os.OpenFile(file, os.O_WRONLY|os.O_APPEND, 0)
+			must(t, err)
+			return n.Gateway(p, gateway.Config{DirectoryFile: file, SettlementAccounts: []api.AccountRange{{First: ledger.Account{Processor: p}}}}).Caller, func() {
+				_, err := copying.WriteString(payees)
+				must(t, errors.Join(err, copying.Close()))
+				time.Sleep(3 * time.Second)
+			}
 		}
-		expected.Require(t, status == "PDNG", "a payment to the bank in the other half gets %s", status)
+		payer, finishPayers := halfWritten(0)
+		payee, finishPayees := halfWritten(1)
+		b, uetr := &banks{payer: payer, payee: payee}, uuid.NewString()
+		payment := pacs008(routedCredit(tag("UETR", uetr)))
+		briefly := func(c *api.Caller, message string) string {
+			report, _ := b.exchange(t, c, messages+"?wait=300ms", []byte(message))
+			return report.statuses()
+		}
+		for range 2 {
+			want(t, "a payment to the bank in the other half", briefly(payer, payment), "PDNG NARR")
+			time.Sleep(time.Minute)
+		}
+		finishPayers()
+		b.begin(t, payer, payment)
+		if delivered, _, err := payee.Exchange(t.Context(), messages+"?after=0&wait=300ms", nil); len(delivered) > 0 || err != nil {
+			t.Errorf("the payee is given %s: %v", delivered, err)
+		}
+		want(t, "its acceptance, while the payee lacks its own row", briefly(payee, pacs002(uetr, "ACSP", "")), "PDNG")
+		finishPayees()
+		want(t, "the same again", briefly(payee, pacs002(uetr, "ACSP", "")), "ACSC")
 	})
 }

@@ -72,7 +72,9 @@ func TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory(t *testing.T) {
 				request.Header.Set("Authorization", "Bearer "+c.Token)
 				requests, size = append(requests, request), size+len(body)
 			}
-			n.stopValidators()
+			for _, v := range n.Validators { // or what they were sent would count too
+				defer v.Hold()()
+			}
 			before := liveMiB()
 			var sending sync.WaitGroup
 			var refused atomic.Int32
@@ -82,7 +84,7 @@ func TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory(t *testing.T) {
 						_, _ = io.Copy(io.Discard, answer.Body)
 						if answer.Body.Close(); answer.StatusCode == http.StatusTooManyRequests {
 							refused.Add(1)
-						} else if ctx.Err() == nil {
+						} else if answer.StatusCode != http.StatusOK {
 							t.Errorf("%v: a request got %s", kinds, answer.Status)
 						}
 					}

@@ -38,8 +38,21 @@ func ParseDirectory(text []byte) (Directory, error) {
 	}
 }
 
+// institution is how many characters a BIC has without its branch.
+const institution = 8
+
+// HasRow reports whether a BIC has a row of its own, and not just its head office's.
+func (d Directory) HasRow(bic string) bool {
+	_, listed := d.accountOf(bic)
+	_, own := d[bic]
+	return own || listed && (len(bic) == institution || bic[institution:] == "XXX")
+}
+
+func (s *Scheme) mayGetARow(transaction node, party string) bool {
+	return s.Unfinished && !s.Directory.HasRow(bicOf(transaction.quiet(), party).optional())
+}
+
 func (d Directory) accountOf(bic string) (account ledger.Account, listed bool) {
-	const institution = 8 // characters
 	if len(bic) == institution {
 		bic += "XXX" // its head office
 	}

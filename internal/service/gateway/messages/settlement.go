@@ -22,12 +22,14 @@ import (
 type Routes struct {
 	Banks  iso20022.Directory
 	SHA256 string
+	// Unfinished says that the file may yet get more rows. Nothing is then rejected or refused for want of one.
+	Unfinished bool
 }
 
 // routed returns the scheme with the present directory. One message is read by one directory.
 func (s *Service) routed() *iso20022.Scheme {
-	scheme := s.scheme
-	scheme.Directory = s.routes().Banks
+	scheme, routes := s.scheme, s.routes()
+	scheme.Directory, scheme.Unfinished = routes.Banks, routes.Unfinished
 	return &scheme
 }
 
@@ -55,6 +57,16 @@ func (s *Service) misdirected(p *iso20022.Payment) bool {
 		return !right
 	}
 	return !s.declares(p.To)
+}
+
+// mayGetARow reports whether a payment that is misdirected may be so only because the directory is unfinished. Ask it first, since that can end.
+func (s *Service) mayGetARow(p *iso20022.Payment) bool {
+	routes := s.routes()
+	if !routes.Unfinished {
+		return false
+	}
+	bic, _ := p.Details.Bank()
+	return !routes.Banks.HasRow(bic)
 }
 
 func (s *Service) declares(a ledger.Account) bool {
@@ -105,12 +117,14 @@ var errUndecided = errors.New("a misdirected hold is still open")
 
 // screen reports whether a payment is delivered. A misdirected one is only once it is paid. While it is open, it is refused if the caller may pay.
 func (s *Service) screen(ctx context.Context, p *iso20022.Payment) (delivered bool, err error) {
-	seen := s.History.Position()
+	seen, doubt := s.History.Position(), s.mayGetARow(p)
 	hidden, end, err := s.hideUnpaidCustomer(ctx, p)
 	if err != nil || !hidden || end.Position != 0 {
 		return err == nil && (!hidden || end.Outcome == ledger.Posted), err
 	}
-	s.refuse(ctx, p, seen)
+	if !doubt {
+		s.refuse(ctx, p, seen)
+	}
 	return false, errUndecided
 }
 

@@ -106,6 +106,8 @@ func decide(t *iso20022.Transaction, f *facts) verdict {
 	case f.lookAlike != 0:
 		return verdict{status: iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
 			"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", f.lookAlike), giveFormerKey)}
+	case t.Unrouted:
+		return verdict{status: iso20022.Undecided("The gateway's directory has no row for one of its banks, and may still be being written.", "Send the same again shortly.")}
 	case f.onlyAsked && (t.Fault != nil || f.fenced):
 		return verdict{}
 	case t.Fault != nil:
