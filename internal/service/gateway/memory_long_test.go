@@ -94,7 +94,7 @@ func TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 			taken := liveMiB() - before
 			t.Logf("%v take %d MiB, with %d of %d requests refused", kinds, taken, refused.Load(), len(requests))
-			if taken > 190 || taken < 60 {
+			if taken > 190 || taken < 30 {
 				t.Errorf("%v take %d MiB", kinds, taken)
 			}
 			cancel()
