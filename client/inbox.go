@@ -60,6 +60,7 @@ type inbox struct {
 	room     room
 	pending  int       // entries that are accepted and unanswered
 	oldest   time.Time // when the first of those was accepted; never later than that
+	newest   time.Time // when the last was accepted that has all its answers, and was not hurried
 	answered uint64    // entries, ever
 	pace     pace
 	closed   bool
@@ -135,6 +136,9 @@ func (b *inbox) follow(r room) {
 // accept counts entries as pending, if there is room. Like add, it needs mu.
 func (b *inbox) accept(s *submission) error {
 	carried := b.pace.within(min(lateTransits*b.room.transit, longestPatience), s.at, b.answered)
+	if s.at.Sub(b.newest) > b.room.patience() { // none has overtaken the late ones in time, so those are a backlog
+		carried = 0
+	}
 	switch {
 	case b.closed:
 		return ErrClosed
@@ -159,6 +163,16 @@ func (b *inbox) weigh(s *submission, sign int64) {
 	b.memory.Add(sign * s.memory)
 	s.of.bulk.Add(sign * s.bulk)
 	s.of.memory.Add(sign * s.memory)
+}
+
+// finish notes that a submission has all its answers.
+func (b *inbox) finish(s *submission) {
+	b.weigh(s, -1)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !s.quiet && s.at.After(b.newest) {
+		b.newest = s.at
+	}
 }
 
 func (b *inbox) add(s submission, entries []ledger.Entry) {

@@ -12,8 +12,9 @@ import (
 
 // MaxPending suits a log that keeps up. One that does not would take minutes over so many, and whatever was accepted next would wait
 // behind them all. So while an entry is late, a submission is accepted only if less than a part of MaxPending is pending, or its
-// own Backlog is quiet. That part is never small, so a few entries that are stuck shut nobody out. Nor is it less than the log has answered
-// in the last lateTransits, or each bundle that misses its slot would let a slow log run dry. A Backlog that stays quiet goes ahead of the others.
+// own Backlog is quiet. That part is never small, so a few entries that are stuck shut nobody out. While later ones overtake those in time, it is
+// no less than the log has answered in the last lateTransits, or each bundle that misses its slot would let a slow log run dry.
+// A Backlog that stays quiet goes ahead of the others.
 const (
 	// An entry is late after lateTransits, but not before lateAfter, and always after longestPatience.
 	lateAfter, lateTransits, longestPatience = 2 * time.Second, 2, 16 * time.Second

@@ -27,8 +27,8 @@ const (
 	retryGone = time.Minute
 	// Up to so many returns are judged side by side, if there are enough for each, since a look-up takes longer than a sender needs for one.
 	judgesAtOnce, forEachJudge = 8, 16
-	// At least so many of their verdicts are kept, which is a page for each of 32 readers.
-	verdictsAhead = 32 * lookAhead
+	// At least so many of their verdicts are kept, which is a page for each of 32 readers, but only for about so long.
+	verdictsAhead, keptAhead = 32 * lookAhead, time.Minute
 )
 
 type verdicts struct {
@@ -37,7 +37,8 @@ type verdicts struct {
 	size      int
 	kept      int // payments, after the last sweep
 	// ahead has the verdicts that were reached before they were asked for: the latest, and those before.
-	ahead [2]map[claim]bool
+	ahead      [2]map[claim]bool
+	aheadSince time.Time
 }
 
 // returned is the returns of one payment, up to a position.
@@ -115,8 +116,8 @@ func (c *Judge) judgeSideBySide(ctx context.Context, page []*ledger.Logged) {
 func (v *verdicts) keepAhead(entries []*ledger.Logged, reached []bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.ahead[0] == nil || len(v.ahead[0]) >= verdictsAhead {
-		v.ahead = [2]map[claim]bool{{}, v.ahead[0]}
+	if len(v.ahead[0]) >= verdictsAhead || time.Since(v.aheadSince) > keptAhead {
+		v.ahead, v.aheadSince = [2]map[claim]bool{{}, v.ahead[0]}, time.Now()
 	}
 	for i, isReturn := range reached {
 		v.ahead[0][claim{entries[i].Position, entries[i].Returns}] = isReturn

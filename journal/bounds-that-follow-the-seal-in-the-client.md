@@ -54,7 +54,7 @@ Each row has its own load, which the other changes hardly touch. All ran on five
   - Most of the time `--max-pending` was full. Even an idle processor waited 3.5 to 5.7 s, and 524,288 entries carry 100,000 a second only up to 5.2 s. The gateway then took 600 to 670 MiB, so the default stays.
   - A few entries waited over 10 s, and what was pending then fell to 137,000. `TestStragglersDoNotLetASlowLogRunDry` shows that, and is expected to fail.
 
-  [A patch](room-while-late-follows-the-pace.patch) lets the room while late be what the log has answered in two transits. It passes that test, but on real processes carried 86, 87 and 75%, and 98 and 108% in two shorter runs, with up to 690 MiB.
+  A patch, which [has since been taken](a-gateway-in-400-mb.md), lets the room while late be what the log has answered in two transits. It passes that test, but on real processes carried 86, 87 and 75%, and 98 and 108% in two shorter runs, with up to 690 MiB.
   That shows no gain, so it was taken out again. Runs beside a compiler carried 49% without it, and 87 and 45% with it.
 - **Memory.** A gateway took 540 MiB when it fell behind those 84,000, and 576 MiB with 100,000 a second under slow seals, where `--max-pending` is nearly full. [400 MB are promised](bugs/bug-297-gateway-memory.md).
 - **Encrypted memos under slow seals** still wait up to two heights more than other entries. The 2.4 s are what a rotation waits for, so no client can widen them alone.

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	scheme = Scheme{Currency{"EUR", 2}, 20 * time.Second, canon.Hash{1}, nil}
+	scheme = Scheme{Currency{"EUR", 2}, 20 * time.Second, canon.Hash{1}, nil, false}
 	now    = time.Date(2026, 3, 2, 9, 30, 5, 0, time.UTC)
 )
 
