@@ -159,6 +159,8 @@ The readers, reviewers and testers in these entries were language models that ha
 - [A request that was cut off could leave its connection for reuse](a-cut-request-ended-in-good-order.md): a reset that CI saw once.
 - [A token can be limited to accounts and an amount](limited-tokens.md): one check where entries leave, and a line that an older gateway cannot take for unlimited.
 - [Bounds that follow the seal, in the client](bounds-that-follow-the-seal-in-the-client.md): the wait and the room grow with the time that bundles take, and not with a backlog.
+- [A gateway in 400 MB](a-gateway-in-400-mb.md): one room in bytes for all unanswered work, and half as much kept for each entry.
+- [Filters of keys take memory by the rate](filters-by-demand.md): the rest are read from the system's cache, so no index grows in memory.
 - [Retries after a stall no longer choke a gateway](retries-after-a-stall.md): a pause before parsing, spread retries, and callers that make no progress.
 - [A gateway says within 2 s what it cannot do](saying-what-it-cannot-do.md): telling a cut or a stalled disk from a slow fleet; frozen writers; what is left of 115, 290, 291 and 297.
 - [Seeing that payments fail, and who is suspended](seeing-that-payments-fail.md): outcomes from the feed, a margin from sealed blocks, suspensions in the tip, and totals for the authority.

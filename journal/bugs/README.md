@@ -538,3 +538,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1301: an import brought back a leaver's blocks, and not its profiles](bug-1301-an-import-took-no-profiles.md)
 - [1302: validators pruned on the word of an archive that had another log](bug-1302-pruning-on-the-word-of-another-log.md)
 - [1322: memos under made-up keys held up all of a payee's events](bug-1322-memos-under-made-up-keys.md)
+- [1340: a finished directory was never taken up](bug-1340-a-finished-directory-was-never-taken-up.md)
+- [1341: a chain of returns that a rival had broken got no answer](bug-1341-a-broken-chain-of-returns-got-no-answer.md)

@@ -10,10 +10,15 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **What else was weighed.** A rename leaves ctime after mtime, but not within one tick of the kernel's clock. A lease shows an open writer, but only to the file's owner.
 
-**Since then,** [only a proof counts](bug-1280-a-file-of-unknown-origin-passed-for-renamed.md), so a new file on a shared volume no longer passes for renamed.
+**Since then,** [only a proof counts](bug-1280-a-file-of-unknown-origin-passed-for-renamed.md), so a new file on a shared volume no longer passes for renamed. And [each reading judges afresh](bug-1340-a-finished-directory-was-never-taken-up.md).
 
 **Test.** `TestADirectoryThatIsHalfWrittenIsNotTakenUp`.
 
 **Cost.** Two descriptors.
 
-**Expected to fail.** `TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` shows a gateway that starts while its directory is half written, and gives a final `AC01`.
+**A start on half a file** gave final `AC01`s, and would have paid a head office in place of a branch that had no row yet. A gateway now asks for a lease, which the kernel refuses while the file is open for writing.
+One that cannot ask takes a file of the last minute for unfinished. Until then, a payment that lacks a row stays `PDNG` and spends no identifier, and no hold is refused for want of the payee's row.
+`TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` and `TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen` show that. It costs such a gateway a minute of `PDNG` for banks that are truly unlisted.
+
+**What no fix can tell.** A copy that has died at the end of a row leaves just the file that an operator writes to take banks out, and a restart is the documented way to have that believed. So it is still taken as whole at a start.
+So is a stalled copy on another machine, and one of another user's that has stalled for over a minute. Comparing with the last run's directory would break that way of taking a bank out.

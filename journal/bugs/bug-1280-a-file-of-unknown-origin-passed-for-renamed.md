@@ -18,7 +18,9 @@ A watch that is missing, late or blind gives no proof, and the gateway goes by t
 **Cost.** Some sound replacements can no longer take a bank out: a folder that is swapped or new within the last second, a link within a clock's tick of its file or on another file system, a rename from another machine, and any on a system but Linux.
 The gateway logs that, and a rename or a restart ends it. Adding or moving a bank works as before.
 
-**What is left.** A start takes the file as it finds it, as 1081 says. A file that is renamed or linked while it is still being written is taken at the operator's word.
+**Since then,** [the order of events counts too](bug-1340-a-finished-directory-was-never-taken-up.md).
+
+**What is left.** A file that is renamed or linked while it is still being written is taken at the operator's word.
 
 **Tests.** `TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole` draws sequences of fifteen ways to replace a file, with readings between any two steps. `TestARenameProvesNothingOnceEventsAreLost` fills the kernel's queue.
 

@@ -10,7 +10,7 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **What else was weighed.** Waiting longer only moves the stall that is needed, and a full disk leaves half a file for good.
 
-**What is left.** Half a file that a gateway finds when it starts cannot be told from a whole one.
+**What is left.** Half a file that a gateway finds when it starts cannot be told from a whole one, [once its writer has gone](bug-1081-renames-and-copies-of-a-directory-were-confused.md).
 
 **Test.** `TestADirectoryThatIsHalfWrittenIsNotTakenUp` cuts the file at every byte.
 
