@@ -43,7 +43,7 @@ func BenchmarkAudit(b *testing.B) {
 			}
 			transfers := *benchBlocks * benchBundles * benchEach
 			debug.FreeOSMemory()
-			go garbage.Limit(b.Context()) // as the command does
+			go garbage.Limit(b.Context(), 0) // as the command does
 			for b.Loop() {
 				file, err := OpenFile(raw)
 				if err != nil {

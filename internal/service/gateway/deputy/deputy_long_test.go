@@ -70,7 +70,7 @@ func TestOnlyFreshDatedKeysAreTakenBeforeAllAreLearntAndNoneTwice(t *testing.T) 
 	commit := func(wait time.Duration, entries ...ledger.Entry) []client.Result {
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
-		results, err := c.CommitBy(ctx, time.Time{}, entries...)
+		results, err := c.BeginCommit(ctx, time.Time{}, entries)()
 		if len(results) == 0 {
 			t.Fatal(err)
 		}

@@ -66,7 +66,7 @@ func TestNoReadIsOfAPositionBeforeOneThatADeputyHasGiven(t *testing.T) {
 				own := testnet.Transfer(0, "0:1", "1:1", 1)
 				own.Key = client.NewKey()
 				var results []client.Result
-				if results, err = v.Writers.CommitBy(t.Context(), time.Time{}, own); err == nil {
+				if results, err = v.Writers.BeginCommit(t.Context(), time.Time{}, []ledger.Entry{own})(); err == nil {
 					given = results[0].Position
 				}
 			}
