@@ -11,6 +11,10 @@ A recall, and an inquiry with an identifier and the bank's own `OrgnlMsgId`, nev
 
 **What is left.** If the onward payment is not logged, and the inquiry says only what is true of the incoming one too, it gets that one's status.
 
+**Tried later:** an inquiry that gives a UETR never means a payment that came. That is one condition in `receivedOrPassedOn`, and the inquiry then got `PDNG` `AG09`.
+So does every inquiry about an incoming payment that quotes its UETR beside its position, for ever, and the guide of 5151f1b8 lets a program send those. It was not kept.
+No rule can tell the two apart. The inquiries have the same bytes, and the onward payment has reached no gateway, so the gateway's state is the same too. The reply's `ClrSysRef` does say which payment it is about.
+
 **Test.** `TestAPaymentThatIsPassedOnIsNotTakenForTheOneThatCame`.
 
 **Cost.** An inquiry about an incoming payment that gives its UETR with an `OrgnlMsgId` that was never delivered now fits nothing.

@@ -12,6 +12,12 @@ A hold is delivered before its answer, and with the same bytes ever after, so no
 **Also considered.** Giving the day on which the hold was placed is wrong whenever the answer comes after midnight. It would also put the lapse a day in the past for every program that follows the guide.
 An offset in `RjctTm` would keep the moment right, but the guide promises UTC.
 
+**Tried later,** in [a patch](../holds-that-end-at-midnight.patch): the payer's gateway ends every hold by midnight. The delivered date is then always right, and the test below passes.
+But of 20 payments in a day's last 20 s, which the payee answered after 5 s each, the last five got `RJCT` `AB05`. Without the patch their payee has 20 s. It was not kept, since at the brief's peak it fails a million sound payments each night.
+
+No fix avoids some such cost. The message is made before the answer, so its date is right only if the hold can be accepted on just one day. A hold that is placed a second before midnight must then
+lapse in a second, or not be accepted until midnight. The second way stops all instant payments for up to half the time limit, or leaves some only a moment. A hold of several days, made in JSON, could have neither.
+
 **Test.** The replacement of the tester's script checks that the reply and the statement give one day, and that the hold's date and time give its lapse.
 
 **Expected to fail.** `TestAHoldThatIsAcceptedBeforeMidnightIsDeliveredWithThatDay` shows that the delivered date is still not the day of settlement.
