@@ -13,18 +13,19 @@ The position is written as the queue of a payer that no network has, so a gatewa
 **What else was weighed.** Waiting until the hold ends keeps the order always. But a token that only reads cannot refuse, so one misdirected payment would make its payer's next ones lapse, and with `after` everyone's.
 Delivering at the acceptance cannot tell whether the hold was given before, under another directory.
 
-**With `after`,** which has no memory, a fetch at first went past such a hold after a quarter of the time limit. It now waits for the hold's end, unless a sound hold behind it has been unanswered for that long (`mustPass`).
-So a program that only books, while another answers, misses nothing, and no payment lapses that did not before. `TestAFetchByPositionGivesAHoldThatIsAcceptedLate` has both cases, which failed before.
+**What is left.** `after` has no memory. It misses a hold that is accepted more than a quarter of the time limit after it was logged, if a later message was fetched meanwhile. `TestAFetchByPositionGivesAHoldThatIsAcceptedLate` is expected to fail.
 
-**What is left.** The fetch still goes past for an unanswered hold, after twice the time limit, or with over 131,072 events behind it. If the first hold is then accepted, it is missed. The part "an open hold" is expected to fail.
-Nothing avoids that. Once the later hold is given, the caller asks with its position, just as one does that got both from a gateway with another directory.
+**Tried later,** in [a patch](../a-position-waits-for-a-holds-end.patch): such a fetch waits for the hold's end, unless a sound hold behind it has been unanswered for a quarter of the time limit. That test then passed, and a program that only books missed nothing.
+It was undone. The part "misdirected holds" of `TestInstantPayments`, which 5151f1b8 has too, requires that a reader gets past a hold while that is open. With the patch it waited for the whole limit, which is 90 s there.
+
+No rule avoids the miss without such a wait. Once a later message is given, the caller asks with its position, just as one does that got both from a gateway with another directory.
 
 | So the gateway could only | But then |
 |---|---|
-| Keep the later hold waiting | It lapses. One payer with a stale directory would make all others' payments lapse, for as long as it went on |
+| Keep later messages waiting | Holds among them lapse. One payer with a stale directory would make all others' payments lapse, for as long as it went on |
 | Give the first at its acceptance | The caller that had it already gets it twice, under two positions |
 | Give the first while it is open | A payment that is misdirected is delivered, and the guide promises that none is |
 
 **Test.** `TestACursorGivesEveryPaymentThatIsMade` draws holds, pauses and acceptances from a seed. `TestAnUndecidedHoldKeepsItsPlaceForAWhile` has the order, `after`, and a burst.
 
-**Cost.** A payer's messages behind a misdirected hold wait until its refusal is logged, or for up to 2 s of a limit of 20 s. With `after` and a token that only reads, everyone's wait for up to 40 s, and holds for up to 5 s.
+**Cost.** A payer's messages behind a misdirected hold wait until its refusal is logged, or for up to 2 s of a limit of 20 s. With `after`, everyone's wait for up to 5 s.

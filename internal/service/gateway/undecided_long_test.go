@@ -179,32 +179,18 @@ func TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t 
 	}
 }
 
-// Behind the hold comes a payment that needs no answer, one that another program answers, or one that waits for this one's.
 func TestAFetchByPositionGivesAHoldThatIsAcceptedLate(t *testing.T) {
-	for _, behind := range []string{"a transfer", "an answered hold", "an open hold"} {
-		t.Run(behind, func(t *testing.T) {
-			simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
-				b, _, reader := twoDirectories(t, n)
-				f, later := &follower{Caller: reader, query: "after", from: "0"}, transfer(1, "0:1", "1:1", 1)
-				hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString()))))
-				if behind != "a transfer" {
-					later.HoldUntil = time.Now().Add(20 * time.Second)
-				}
-				position := pay(t, b.payer, later)[0].Position
-				if behind == "an answered hold" {
-					resolve(t, b.payee, answerTo(2, position, api.Accept))
-				}
-				f.drain(t, "7s")
-				if behind == "an open hold" {
-					want(t, "whether the open hold is given in time", slices.Contains(f.given, position), true)
-				}
-				want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
-				f.drain(t, "1s")
-				want(t, "whether the later payment is given", slices.Contains(f.given, position), true)
-				expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
-			})
-		})
-	}
+	simulate(t, "--currency=TND:3 --time-limit=20s", func(t *testing.T, n simulated) {
+		b, _, reader := twoDirectories(t, n)
+		f := &follower{Caller: reader, query: "after", from: "0"}
+		hold := b.begin(t, b.payer, pacs008(routedCredit(tag("UETR", uuid.NewString()))))
+		behind := pay(t, b.payer, transfer(1, "0:1", "1:1", 1))[0].Position
+		f.drain(t, "7s")
+		want(t, "the acceptance", resolve(t, b.payee, answerTo(1, hold, api.Accept))[0].Posted(), true)
+		f.drain(t, "1s")
+		want(t, "whether the later payment is given", slices.Contains(f.given, behind), true)
+		expected.Require(t, slices.Contains(f.given, hold), "it has given %v, and not %d", f.given, hold)
+	})
 }
 
 func TestAHoldThatWasAcceptedInJSONKeepsItsCustomerOnceItsAccountIsNoLongerDeclared(t *testing.T) {

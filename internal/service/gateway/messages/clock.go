@@ -33,7 +33,6 @@ type turnClock struct {
 	idle        bool                                 // every payer has had a turn in vain, so waiting for one delays no other
 	stopped     map[ledger.ProcessorID]bool          // at an undecided hold, until the log moves
 	firstPassed uint64                               // the position of the first such hold that a call without a cursor has gone past
-	pressing    uint64                               // that of a later one that such a call may not keep waiting
 }
 
 // prepare reports whether a message can be made without validators, and otherwise has what it names read in the background. It waits

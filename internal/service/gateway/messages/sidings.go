@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -114,16 +113,17 @@ func (s *Service) isOnSiding(c *cursor, e *history.Event) bool {
 	return slices.ContainsFunc(c.sidings, func(on siding) bool { return s.follows(e, &on) })
 }
 
-// goesPast reports whether a call may leave an undecided hold behind.
+// goesPast reports whether a call may leave an undecided hold behind. One without a cursor has no sidings, so it waits for longer.
 func (s *Service) goesPast(c *cursor, clock *turnClock, e *history.Event) bool {
+	age := time.Duration(s.History.Cursor().Time - e.Time)
 	if clock.inOrder {
-		past := s.mustPass(clock, e)
+		past := age > s.scheme.TimeLimit/4
 		if past {
 			clock.firstPassed = cmp.Or(clock.firstPassed, e.Position)
 		}
 		return past
 	}
-	if time.Duration(s.History.Cursor().Time-e.Time) <= s.scheme.TimeLimit/10 || !c.hasSidingFor(e.Processor) {
+	if age <= s.scheme.TimeLimit/10 || !c.hasSidingFor(e.Processor) {
 		return false
 	}
 	added := siding{first: e.Position, route: s.routeOf(e), recalls: recalled(e)}
@@ -136,37 +136,6 @@ func (s *Service) goesPast(c *cursor, clock *turnClock, e *history.Event) bool {
 	}
 	c.sidings = slices.Insert(c.sidings, at, added)
 	return true
-}
-
-// mustPass is goesPast for a call without a cursor, which nothing would bring back to the hold. So that waits for its end, unless it is
-// longer than any that a gateway makes, or a sound hold behind it has waited for its answer for a quarter of the time limit.
-func (s *Service) mustPass(clock *turnClock, e *history.Event) bool {
-	now, limit := s.History.Cursor().Time, int64(s.scheme.TimeLimit)
-	if age := now - e.Time; age <= limit/4 || age > 2*limit || clock.pressing > e.Position {
-		return age > limit/4
-	}
-	waiting, read := map[uint64]history.Event{}, 0
-	_, err := s.History.Scan(e.Position, func(later *history.Event) bool {
-		if later.EndsHold() {
-			delete(waiting, later.Hold.Position)
-		} else if later.Outcome == ledger.Held && later.To.Processor == s.Processor && now-later.Time > limit/4 && later.HoldUntil-now < 2*limit {
-			waiting[later.Position] = *later
-		}
-		read++
-		return read < searchBudget
-	})
-	if err != nil {
-		return false
-	}
-	for _, position := range slices.Sorted(maps.Keys(waiting)) {
-		hold := waiting[position]
-		details, _ := s.decrypt(&hold.Entry, position, hold.Processor, s.Processor)
-		if !s.misdirected(&iso20022.Payment{Logged: hold, Details: details}) {
-			clock.pressing = position
-			break
-		}
-	}
-	return clock.pressing > e.Position || read == searchBudget // beyond that, any hold may be waiting
 }
 
 // sidingPage is so few messages that they need no admission.
