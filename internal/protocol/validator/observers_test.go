@@ -292,3 +292,27 @@ func TestOnlyAValidatorThatVotesGivesItsWord(t *testing.T) {
 		t.Error("it votes, and does not answer")
 	}
 }
+
+// A client that has kept running needs up to 2 s to dial again, from when the validator listens. Only a sighting makes that wait needless.
+func TestASlowLoadLeavesClientsTheirTimeToShowASeal(t *testing.T) {
+	for name, c := range map[string]struct {
+		paying            int
+		waived, sightings bool
+	}{"a waiver": {paying: 2, waived: true}, "an unused log": {}, "sightings": {paying: 2, sightings: true}} {
+		s := unheard(t, usedBy(c.paying, 2, ledger.LatestProtocol))
+		s.config.WaiveSilent, s.config.Loading = c.waived, time.Minute
+		s.start()
+		if s.say(0, 1, s.blank()); c.sightings {
+			s.say(0, 1, s.word(0))
+		}
+		for id := range ledger.ValidatorID(3) {
+			s.hear(id, &wire.Status{Nonce: s.config.Nonce, Head: s.state.Head()})
+		}
+		if s.run(s.timing().Resume - 100*time.Millisecond); s.Status().Current != c.sightings {
+			t.Errorf("with %s, that it resumes early is %t", name, !c.sightings)
+		}
+		if s.run(200 * time.Millisecond); !s.Status().Current {
+			t.Errorf("with %s, it waits for %+v", name, s.Status().Waits)
+		}
+	}
+}

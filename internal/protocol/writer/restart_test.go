@@ -2,10 +2,12 @@ package writer
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
 )
@@ -83,4 +85,21 @@ func TestAWriterThatHasSeenBlocksThatAreGivenUpStops(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The folder has no seal, so no roster shows that the order gives up its header.
+func TestWhatAnOrderGaveUpIsNotCalledASecondLog(t *testing.T) {
+	w, index := newWorld(t, testnet.Shape{Protocol: ledger.LatestProtocol}), NewMemoryIndex(1)
+	u := w.start(withIndex(index))
+	u.commit(pay(1, 1))
+	kept := w.State.Height()
+	u.commit(pay(2, 1))
+	w.run(5 * time.Second)
+	w.stop(u)
+	order := w.restart(kept)
+	u = w.start(withIndex(index), func(c *Config) { c.Known, c.KnownSince = order.Roster, order.Since })
+	w.until("it stops", func() bool { return u.fatal != nil })
+	if _, two := errors.AsType[*chain.Fork](u.fatal); two || !errors.Is(u.fatal, ErrContradicted) || !strings.Contains(u.fatal.Error(), "restarted the log") {
+		t.Errorf("it ends with %v", u.fatal)
+	}
 }

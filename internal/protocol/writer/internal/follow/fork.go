@@ -106,6 +106,12 @@ func (w *Witness) excluder(h *proof.Header) (p chain.Place, found bool) {
 }
 
 func (w *Witness) stop(p chain.Place, rival *proof.Sealed) {
+	for ordered := range w.head.newest.Orders() { // a position tells even where no seal names a roster that the order knows
+		if order := ordered.Order(); p.Time != 0 && p.Height > order.Height && p.Position < ordered.Skipped() {
+			w.stopForOrder(order, w.highest())
+			return
+		}
+	}
 	holder, h := "this one", &rival.Header
 	if p.Time == 0 {
 		holder = "its anchor"
@@ -122,9 +128,13 @@ func (w *Witness) Review() {
 		return
 	}
 	if order, found := w.seal.Header.GivenUp(w.head.newest); found {
-		w.env.Stop(fmt.Errorf("%w: operators have restarted the log after position %d, at height %d, and this client had come to position %d, "+
-			"at height %d, so what was committed between those is lost", env.ErrContradicted, order.Position, order.Height, w.place.Position, w.place.Height))
+		w.stopForOrder(order, w.place)
 	}
+}
+
+func (w *Witness) stopForOrder(order ledger.Restart, reached chain.Place) {
+	w.env.Stop(fmt.Errorf("%w: operators have restarted the log after position %d, at height %d, and this client had come to position %d, "+
+		"at height %d, so what was committed between those is lost", env.ErrContradicted, order.Position, order.Height, reached.Position, reached.Height))
 }
 
 // OnBlock judges the block that the head has moved to. If it holds a nonce of this Writer's, nothing that is held can be above it.
