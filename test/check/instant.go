@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -192,18 +193,27 @@ func (j *judge) judgeMessage(o *op) {
 		j.check(ruleInstant, o, right, "it said %+v at %d, but the log has %v and %v", got, o.Position, hold, end)
 		unread := m.Family == "pacs.008" && hold.Position <= j.keyReplacedAt(o) && // so it cannot be sure of the reason, and says so
 			(strings.Contains(got.Text, fmt.Sprintf("logged at position %d, with a memo that this gateway", hold.Position)) ||
-				end.Kind == "refuse" && strings.HasPrefix(got.Text, "the payee has refused it, and its reasons are in a memo") && j.refusedToFormerKey(o))
+				end.Kind == "refuse" && strings.HasPrefix(got.Text, "the payee has refused it, and its reasons are in a memo") && j.refusedToFormerKey(o, end))
 		j.check(ruleInstant, o, got.Reason != "NARR" || got.Text == "Not "+m.ID || hold.Outcome != "held" || unread, "the reason came as %q", got.Text)
 	}
 }
 
-// refusedToFormerKey reports whether the payee began to give its reasons before the payer's key was last replaced.
-func (j *judge) refusedToFormerKey(o *op) bool {
+// refusedToFormerKey reports whether a logged refusal may be that of a pacs.002 which a gateway took before the payer's key was last
+// replaced. A refusal in JSON has no reasons.
+func (j *judge) refusedToFormerKey(o *op, refusal entry) bool {
 	position := j.keyReplacedAt(o)
 	at := slices.IndexFunc(j.ops, func(a *op) bool { return a.Kind == opAmend && a.Position == position })
-	return at >= 0 && slices.ContainsFunc(j.ops, func(a *op) bool {
-		return a.Kind == opMessage && a.Message.UETR == o.Message.UETR && a.Message.Says == "RJCT" && a.Start < j.ops[at].End
+	inJSON := slices.ContainsFunc(j.ops, func(a *op) bool {
+		return a.Processor == refusal.processor && slices.ContainsFunc(a.Transfers, func(t transfer) bool { return t.Key == refusal.Key })
 	})
+	return at >= 0 && !inJSON && slices.ContainsFunc(j.ops, func(a *op) bool {
+		return a.Kind == opMessage && a.Message.UETR == o.Message.UETR && a.Message.Says == "RJCT" && a.Start < j.ops[at].End && a.mayBeTaken()
+	})
+}
+
+// mayBeTaken reports whether a message reached a gateway, and was not refused outright.
+func (o *op) mayBeTaken() bool {
+	return o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable && !strings.HasSuffix(o.Failure, syscall.ECONNREFUSED.Error())
 }
 
 // keyReplacedAt gives the position at which the op's processor had last been given a new key, or 0. It cannot read what was
@@ -255,7 +265,7 @@ func (j *judge) sentAsMessage(e entry, messages map[string][]*message) bool {
 func (j *judge) messagesByPayment() map[string][]*message {
 	ids, messages := map[string]string{}, map[string][]*message{}
 	for _, o := range j.ops {
-		if m := o.Message; m != nil && m.Rival == "" && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
+		if m := o.Message; m != nil && m.Rival == "" && o.mayBeTaken() {
 			if m.Family == "pacs.008" {
 				ids[m.UETR] = m.ID
 			}
@@ -277,7 +287,7 @@ func (e entry) rejection() string {
 func (j *judge) rivals() map[name]bool {
 	sent := map[name]bool{}
 	for _, o := range j.ops {
-		if m := o.Message; m != nil && m.Rival != "" && o.Status/100 != 4 && o.Status != http.StatusServiceUnavailable {
+		if m := o.Message; m != nil && m.Rival != "" && o.mayBeTaken() {
 			sent[name{processorOf(m.From), m.UETR}] = true
 		}
 	}

@@ -71,19 +71,30 @@ func TestAUsedTxIdGetsOneCodeWhichIsLogged(t *testing.T) {
 }
 
 func TestOnlyReasonsToAFormerKeyMayBeUnread(t *testing.T) {
+	refusal := &message{UETR: "20", Says: "RJCT"}
 	for title, c := range map[string]struct {
 		answer     op
+		keyInJSON  string
 		violations int
 	}{
-		"given before it was replaced": {op{Kind: opMessage, Start: 1, Message: &message{UETR: "20", Says: "RJCT"}}, 0},
-		"given afterwards":             {op{Kind: opMessage, Start: 3, Message: &message{UETR: "20", Says: "RJCT"}}, 1},
-		"never given":                  {op{Kind: opMessage, Start: 1, Message: &message{UETR: "21", Says: "RJCT"}}, 1},
+		"given before it was replaced":   {op{Start: 1, Status: 200, Message: refusal}, "31", 0},
+		"perhaps given":                  {op{Start: 1, Failure: "EOF", Message: refusal}, "31", 0},
+		"given afterwards":               {op{Start: 3, Status: 200, Message: refusal}, "31", 1},
+		"never given":                    {op{Start: 1, Status: 200, Message: &message{UETR: "21", Says: "RJCT"}}, "31", 1},
+		"turned down":                    {op{Start: 1, Status: 429, Message: refusal}, "31", 1},
+		"given to an unavailable one":    {op{Start: 1, Status: 503, Message: refusal}, "31", 1},
+		"given to one that was down":     {op{Start: 1, Failure: "connect: connection refused", Message: refusal}, "31", 1},
+		"overtaken by a refusal as JSON": {op{Start: 1, Status: 200, Message: refusal}, "30", 1},
 	} {
 		j := &judge{checks: map[string]int{}, violations: map[string][]string{}}
-		j.ops = []*op{&c.answer, {Kind: opAmend, Position: 9, End: 2}, {Kind: opShutOut, After: 9}}
+		c.answer.Kind = opMessage
+		j.ops = []*op{
+			&c.answer, {Kind: opAmend, Position: 9, End: 2}, {Kind: opShutOut, After: 9},
+			{Kind: opSubmit, Processor: 1, Transfers: []transfer{{Key: c.keyInJSON}}},
+		}
 		j.log = &replay{
 			byName: map[name]entry{{0, "20"}: {Position: 8, Outcome: "held"}},
-			endOf:  map[uint64]entry{8: {transfer: transfer{terms: terms{Kind: "refuse"}}, Position: 10}},
+			endOf:  map[uint64]entry{8: {transfer: transfer{Key: "30", terms: terms{Kind: "refuse"}}, Position: 10, processor: 1}},
 		}
 		got := reply{Status: "RJCT", Reason: "NARR", Text: "the payee has refused it, and its reasons are in a memo"}
 		j.judgeMessage(&op{line: 3, Position: 8, Message: &message{Family: "pacs.008", UETR: "20", From: "0:0", To: "1:0", Got: got}})

@@ -55,6 +55,11 @@ func TestMembersCommitInViewsThatTheyHaveLeftAndForkNothing(t *testing.T) {
 	}
 }
 
+func TestLinksThatFlapAmongLiarsForkNoCommittee(t *testing.T) {
+	t.Parallel()
+	requireReached(t, sweep(t, 100, only(t, "flapping-views")), "committee_view")
+}
+
 // A header still fails if the view ends while the certificate is on its way to the members, which takes a fraction of that time.
 func TestAChangeOfViewSeldomSpoilsAHeader(t *testing.T) {
 	forSeeds(t, Shape{Committees: 8, Size: 4}, func(h *timed) {

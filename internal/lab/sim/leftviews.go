@@ -8,7 +8,12 @@ import (
 
 // leftViews ends committees' views between their certificates and the drafts that name them, so that members commit in views
 // that they have left. Liars meanwhile propose rivals, and show certificates and new views to only some.
-func leftViews(w *world) {
+func leftViews(w *world) { w.endViews(w.desert) }
+
+// flappingViews is the same with links that are down for less than a round.
+func flappingViews(w *world) { w.endViews(w.flap) }
+
+func (w *world) endViews(end func(committee int)) {
 	w.corrupt(w.columns(), append(w.someWays(forkers), liar{"splitter", splitter})...)
 	for _, m := range w.machines {
 		m.delay(func(message wire.Message) time.Duration {
@@ -19,7 +24,7 @@ func leftViews(w *world) {
 		})
 	}
 	w.every(3*beat/2+7*ms, func() bool {
-		w.desert(w.random.IntN(w.shape.Committees))
+		end(w.random.IntN(w.shape.Committees))
 		return w.stormy
 	})
 }
@@ -40,6 +45,23 @@ func (w *world) desert(committee int) {
 			m.process.stir()
 			w.after(2*beat, func() {
 				if deserted = false; m.up() {
+					m.link(leader, true)
+				}
+			})
+		}
+	}
+}
+
+// flap has a committee's members lose their connections to its leader for a moment, which makes them complain.
+func (w *world) flap(committee int) {
+	at := w.referee.head().Epoch
+	leader := at.Leader(at.Plan, committee)
+	for _, id := range at.Plan.Committees[committee].Members {
+		if m := w.byID[id]; m.up() && !m.process.paused && id != leader {
+			m.link(leader, false)
+			m.process.stir()
+			w.after(20*ms, func() {
+				if m.up() {
 					m.link(leader, true)
 				}
 			})

@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +82,10 @@ func textOf(restriction xsd) string {
 	return text
 }
 
+// mayBeNoted matches the only elements that docs/reference/iso20022-rules.md lets arrive as text: those whose place the ledger's take,
+// and the amounts and accounts that another processor states of a payment.
+var mayBeNoted = regexp.MustCompile(`^((Orgnl)?ClrSysRef|SttlmTmIndctn|FctvIntrBkSttlmDt|OrgnlTxRef/(Amt|SttlmInf/SttlmAcct|\w+Acct)|RtrChain/(Dbtr|Cdtr)\w*Acct)(/|$)`)
+
 func TestEveryElementOfThePublishedSchemasArrivesOrIsRefusedByName(t *testing.T) {
 	// These make another payment of the sample, or name another one. Other tests show that they are obeyed.
 	decisive := []string{
@@ -124,7 +129,7 @@ func TestEveryElementOfThePublishedSchemasArrivesOrIsRefusedByName(t *testing.T)
 				leaf := e.path[strings.LastIndex(e.path, "/")+1:]
 				joined := strings.ReplaceAll(got, "</AddtlInf><AddtlInf>", "") // a long note takes several lines
 				switch {
-				case strings.Contains(got, e.text+"</"+leaf+">"), strings.Contains(joined, e.path+": "+e.text):
+				case strings.Contains(got, e.text+"</"+leaf+">"), mayBeNoted.MatchString(e.path) && strings.Contains(joined, e.path+": "+e.text):
 					written = append(written, got)
 				case fault != nil && slices.ContainsFunc(refusable, func(name string) bool { return strings.Contains(fault.Path, name) }):
 					refused++
