@@ -21,15 +21,17 @@ const (
 
 // A client is one processor's application. It has two gateways, and behaves as the processors' guide allows.
 type client struct {
-	processor int
-	payees    []opening
-	gateways  [2]*gateway
-	rec       *recorder
-	dated     bool              // its gateways have horizons, so its keys are version 7 UUIDs
-	tokens    map[string]string // by the one scope that each has
-	partner   *client           // whom it pays in ISO 20022, if anyone
-	terms     schemeTerms
-	incoming  chan entry // events in which it is the payee, for run to answer
+	processor    int
+	payees       []opening
+	gateways     [2]*gateway
+	rec          *recorder
+	dated        bool              // its gateways have horizons, so its keys are version 7 UUIDs
+	tokens       map[string]string // by the one scope that each has
+	partner      *client           // whom it pays in ISO 20022, if anyone
+	terms        schemeTerms
+	routes       []string   // in which its instant payments can name accounts
+	keepsUndated bool       // its gateways take other keys too, in spite of their horizons
+	incoming     chan entry // events in which it is the payee, for run to answer
 
 	duels    atomic.Bool   // it writes through both gateways at once
 	current  atomic.Int32  // the gateway that it writes through otherwise
@@ -225,7 +227,7 @@ func (c *client) fresh() transfer {
 
 // key draws from each way of writing one.
 func (c *client) key() string {
-	if c.dated {
+	if c.dated && (!c.keepsUndated || c.rng.IntN(4) > 0) {
 		return c.keyOf(time.Now())
 	}
 	if c.rng.IntN(2) == 0 {

@@ -86,7 +86,7 @@ func collectAudits(ctx context.Context, o *options, n *network, favoured []int) 
 	rng.Shuffle(len(favoured), func(i, j int) { favoured[i], favoured[j] = favoured[j], favoured[i] })
 	var audits []audit
 	for _, id := range append(favoured[:min(len(favoured), o.audits*2/3)], rng.Perm(len(n.admin))...) {
-		if len(audits) < o.audits && !slices.ContainsFunc(audits, func(a audit) bool { return a.Validator == id }) {
+		if len(audits) < o.audits && !slices.Contains(n.pruning, id) && !slices.ContainsFunc(audits, func(a audit) bool { return a.Validator == id }) {
 			audits = append(audits, audit{Validator: id})
 		}
 	}

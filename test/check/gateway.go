@@ -24,7 +24,9 @@ const (
 	callTimeout = 5 * time.Second // after which a call has had no answer
 )
 
-var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+const idleConnections = 256
+
+var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections}}
 
 // A gateway is one of a processor's two. Every call to it is recorded.
 type gateway struct {
@@ -33,6 +35,7 @@ type gateway struct {
 	address   string
 	token     string
 	horizon   time.Duration
+	secure    *http.Client // nil unless it serves TLS
 }
 
 func newGateway(n *network, rec *recorder, out string, processor int, suffix string, flags ...string) (*gateway, error) {
@@ -82,7 +85,11 @@ func (g *gateway) send(ctx context.Context, path string, body []byte, header htt
 	if body != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+g.address+path, bytes.NewReader(body))
+	scheme, caller := "http://", web
+	if g.secure != nil {
+		scheme, caller = "https://", g.secure
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+g.address+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +98,7 @@ func (g *gateway) send(ctx context.Context, path string, body []byte, header htt
 	}
 	request.Header.Set("Authorization", "Bearer "+g.token)
 	request.Header.Set("Content-Type", "application/json")
-	return web.Do(request)
+	return caller.Do(request)
 }
 
 // call makes one request, lets decode put a 200's body into o, and records o.

@@ -33,6 +33,25 @@ func dateOf(key string) int64 {
 	return ms * int64(time.Millisecond)
 }
 
+// oldestInChain gives the earliest date of a key and those that are linked to it, or 0.
+func oldestInChain(transfers []transfer, key string) int64 {
+	var oldest int64
+	found := false
+	for _, t := range transfers {
+		own := t.canonical().Key
+		if date := dateOf(own); date != 0 && (oldest == 0 || date < oldest) {
+			oldest = date
+		}
+		if found = found || own == key; t.Linked {
+			continue
+		} else if found {
+			return oldest
+		}
+		oldest = 0
+	}
+	return dateOf(key)
+}
+
 // testDates draws a payment whose key is about to pass a horizon, is from the future, or has no date.
 func (c *client) testDates(ctx context.Context) func() {
 	t := c.payment()
@@ -41,7 +60,9 @@ func (c *client) testDates(ctx context.Context) func() {
 	}
 	switch horizon := c.gateways[c.rng.IntN(2)].horizon; c.rng.IntN(8) {
 	case 0:
-		t.Key = strconv.FormatUint(c.counter.Add(1), 10)
+		if t.Key = strconv.FormatUint(c.counter.Add(1), 10); c.keepsUndated {
+			return c.race(ctx, []transfer{t})
+		}
 	case 1:
 		t.Key = c.keyOf(time.Now().Add(time.Hour))
 	case 2, 3: // as far ahead as is allowed, so that it outlives the block that logs it
@@ -68,9 +89,10 @@ func (g *gateway) horizonPosition(ctx context.Context) (position uint64, answere
 	return status.Position, err == nil && response.StatusCode == http.StatusOK
 }
 
-func (l *load) observeHorizon(ctx context.Context, g *gateway) {
+func (l *load) observeHorizon(ctx context.Context, c *client) {
+	g := c.gateways[0]
 	l.expect(ctx, g.name+" states its horizon", func(ctx context.Context, _ *op) {
-		for o := (&op{Kind: opHorizon, Start: l.rec.now(), Horizon: g.horizon}); sleep(ctx, tick); {
+		for o := (&op{Kind: opHorizon, Start: l.rec.now(), Horizon: g.horizon, KeepsUndated: c.keepsUndated}); sleep(ctx, tick); {
 			if position, answered := g.horizonPosition(ctx); answered {
 				o.After = position
 				l.rec.add(o)
@@ -105,9 +127,10 @@ func (j *judge) judgeGone(o *op) {
 }
 
 // judgeFloor requires a gateway that began on an empty disk to have read the last horizon, and not the whole log.
+// One that keeps undated keys must read it all.
 func (j *judge) judgeFloor(o *op) {
 	if o.After > 0 {
 		j.checkForgettable(o, j.dateAfter(o.After-1), fmt.Sprint("position ", o.After))
 	}
-	j.check(ruleHorizon, o, o.After > 0 || o.End < 4*o.Horizon, "it has forgotten nothing in %v", o.End)
+	j.check(ruleHorizon, o, o.After > 0 || o.KeepsUndated || o.End < 4*o.Horizon, "it has forgotten nothing in %v", o.End)
 }

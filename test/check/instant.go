@@ -24,6 +24,7 @@ type message struct {
 	Text   string `json:"text,omitempty"`   // the payer's name, or the reason of a refusal
 	Says   string `json:"says,omitempty"`   // an answer's status
 	Latest int64  `json:"latest,omitempty"` // when the payment's time is up
+	Route  string `json:"route,omitempty"`  // how it names From and To, unless they are the customers' own
 	Rival  string `json:"rival,omitempty"`  // the UETR of a logged payment whose TxId it has
 
 	Got reply `json:"got"`
@@ -62,9 +63,8 @@ func (s schemeTerms) xml(m *message) []byte {
 	case "pacs.008":
 		version, body, transaction = "08", "FIToFICstmrCdtTrf", fmt.Sprintf(
 			`<CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId><TxId>%[1]s</TxId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt %s</IntrBkSttlmAmt>`+
-				`<AccptncDtTm>%s</AccptncDtTm><Dbtr><Nm>%s</Nm></Dbtr><DbtrAcct><Id><Othr><Id>%s</Id></Othr></Id></DbtrAcct>`+
-				`<CdtrAcct><Id><Othr><Id>%s</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>`,
-			m.ID, m.UETR, money, stamp(m.Latest-int64(s.TimeLimit)), m.Text, m.From, m.To)
+				`<AccptncDtTm>%s</AccptncDtTm><Dbtr><Nm>%s</Nm></Dbtr>%s</CdtTrfTxInf>`,
+			m.ID, m.UETR, money, stamp(m.Latest-int64(s.TimeLimit)), m.Text, m.parties())
 	case "pacs.002":
 		version, body, transaction = "10", "FIToFIPmtStsRpt", fmt.Sprintf(
 			`<TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>%s</AddtlInf></StsRsnInf></TxInfAndSts>`,
@@ -75,6 +75,22 @@ func (s schemeTerms) xml(m *message) []byte {
 	}
 	return fmt.Appendf(nil, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:%s.001.%s"><%s><GrpHdr><MsgId>%d</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>%s</%[3]s></Document>`,
 		m.Family, version, body, time.Now().UnixNano(), transaction)
+}
+
+func (m *message) parties() string {
+	const (
+		onLedger = `<%s><Id><Othr><Id>%s</Id></Othr></Id></%[1]s>`
+		bank     = `<%s><FinInstnId><BICFI>%s</BICFI></FinInstnId></%[1]s>`
+		debtor   = `<DbtrAcct><Id><IBAN>NL91ABNA0417164300</IBAN></Id></DbtrAcct>`
+		creditor = `<CdtrAcct><Id><IBAN>IE29AIBK93115212345678</IBAN></Id></CdtrAcct>`
+	)
+	switch m.Route {
+	case byDirectory:
+		return debtor + fmt.Sprintf(bank, "DbtrAgt", bicOf(m.From)) + fmt.Sprintf(bank, "CdtrAgt", bicOf(m.To)) + creditor
+	case byAgent:
+		return debtor + fmt.Sprintf(onLedger, "DbtrAgtAcct", m.From) + fmt.Sprintf(onLedger, "CdtrAgtAcct", m.To) + creditor
+	}
+	return fmt.Sprintf(onLedger, "DbtrAcct", m.From) + fmt.Sprintf(onLedger, "CdtrAcct", m.To)
 }
 
 var xmlLeaf = regexp.MustCompile(`<(\w+)[^>]*>([^<\n]+)</`)
@@ -132,6 +148,9 @@ func (c *client) payInstantly(ctx context.Context) func() {
 	payment := message{
 		Family: "pacs.008", UETR: newUETR(), From: c.account(c.processor), To: c.account(payee.processor), Amount: 3 + c.rng.Int64N(30),
 		ID: fmt.Sprint("T", c.counter.Add(1)), Text: fmt.Sprint("Payer ", c.rng.Uint32()), Latest: time.Now().Add(left).UnixNano(),
+	}
+	if len(c.routes) > 1 && max(indexOf(payment.From), indexOf(payment.To)) <= hotAccounts {
+		payment.Route = oneOf(c.rng, c.routes...)
 	}
 	rival, fetch, answer, back := payment, payment, payment, payment
 	rival.UETR, rival.Rival, fetch.Family = newUETR(), payment.UETR, ""
@@ -217,10 +236,10 @@ func (o *op) mayBeTaken() bool {
 }
 
 // keyReplacedAt gives the position at which the op's processor had last been given a new key, or 0. It cannot read what was
-// encrypted to its old one.
+// encrypted to its old one, unless it has kept that.
 func (j *judge) keyReplacedAt(o *op) (position uint64) {
 	for _, earlier := range j.ops[:o.line] {
-		if earlier.Kind == opShutOut && earlier.Processor == o.Processor {
+		if earlier.Kind == opShutOut && earlier.Processor == o.Processor && !earlier.KeptKey {
 			position = earlier.After
 		}
 	}

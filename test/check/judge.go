@@ -356,7 +356,11 @@ func (j *judge) judgeResult(o *op, t transfer, r result) {
 		j.check(ruleKept, o, logged && e.transfer == t && e.Position == r.Position && e.Outcome == r.Outcome, "%v got %v, but the log has %v", t, r, e)
 		j.check(ruleTimes, o, r.Time == e.Time, "%v got the time %q, but the log has %v", t, r.Time, e)
 	case "forgotten":
-		j.checkForgettable(o, dateOf(t.Key), "key "+t.Key)
+		date := dateOf(t.Key)
+		if known, _ := j.shown[""].before(o.Start); !logged || e.Position > known {
+			date = oldestInChain(o.Transfers, t.Key) // what is not logged is forgotten with its chain
+		}
+		j.checkForgettable(o, date, "key "+t.Key)
 	case "conflict":
 		j.check(ruleConflict, o, logged && e.transfer != t || !logged && j.chainIsTaken(o, t), "%v was a conflict, but the log has %v", t, e)
 	default:

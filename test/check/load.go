@@ -24,6 +24,7 @@ type load struct {
 	prober  *client   // sends only probes, and its gateways fail only in a blackout
 	opener  *client   // only in a heavy run; its gateways too fail only in a blackout
 
+	receivers     []*receiver
 	accusations   map[accusation]bool
 	gatewayFaults sync.Mutex // held by whoever is disturbing gateways
 	stopSending   context.CancelFunc
@@ -49,8 +50,10 @@ func newLoad(o *options, n *network) (*load, error) {
 	if o.heavy {
 		processors++
 	}
-	draw := o.rng("options")
-	forwards, logsAccess := draw.IntN(datedID+2), draw.IntN(datedID+2) // of the processors that send, one or none; the others duel
+	secure, err := writeCertificate(out)
+	if err = errors.Join(err, writeDirectory(out)); err != nil {
+		return nil, err
+	}
 	for p := range processors {
 		c := &client{processor: p, payees: n.genesis.Processors, rec: rec, rng: o.rng(fmt.Sprint("client", p))}
 		c.incoming, c.dated = make(chan entry, maxCalls), o.horizon > 0 && p == datedID && processors >= openerID
@@ -61,9 +64,6 @@ func newLoad(o *options, n *network) (*load, error) {
 		if p == 1 {
 			flags = []string{"--max-pending", "65536"} // so that a flood gets 429
 		}
-		if p == forwards && p <= datedID {
-			flags = append(flags, "--forward")
-		}
 		if c.gateways[0], err = newGateway(n, rec, out, p, "a", flags...); err != nil {
 			return nil, err
 		}
@@ -73,12 +73,12 @@ func newLoad(o *options, n *network) (*load, error) {
 		if c.gateways[1], err = newGateway(n, rec, out, p, "b", flags...); err != nil {
 			return nil, err
 		}
-		if g := c.gateways[0]; p == logsAccess && p <= datedID {
-			g.command = append(g.command, "--access-log", filepath.Join(out, g.name+"-access.jsonl"))
-		}
 		if c.dated {
 			c.gateways[0].setHorizon(o.horizon)
 			c.gateways[1].setHorizon(2 * o.horizon)
+		}
+		if err := l.configure(c, out, secure); err != nil {
+			return nil, err
 		}
 		l.clients = append(l.clients, c)
 	}
@@ -90,6 +90,33 @@ func newLoad(o *options, n *network) (*load, error) {
 		c.partner, c.terms = l.clients[1-i], n.genesis.schemeTerms
 	}
 	return l, nil
+}
+
+// configure gives a client and its gateways what the seed has chosen.
+func (l *load) configure(c *client, dir string, secure *http.Client) error {
+	choices := &l.choices
+	if c.processor >= len(choices.gateways) {
+		return nil
+	}
+	if c.processor == datedID && !c.dated {
+		choices.keepsUndated = false // the flag needs a horizon
+	}
+	c.routes, c.keepsUndated = choices.routes(), c.dated && choices.keepsUndated
+	for i, g := range c.gateways {
+		g.command = append(g.command, choices.forGateway(c.processor, i, dir, g.name)...)
+		chosen := choices.gateways[c.processor][i]
+		if chosen.tls {
+			g.secure = secure
+		}
+		if chosen.webhook {
+			r, err := l.net.newReceiver(g, dir)
+			if err != nil {
+				return err
+			}
+			l.receivers = append(l.receivers, r)
+		}
+	}
+	return nil
 }
 
 func (l *load) everyone() []*client {
@@ -150,7 +177,11 @@ func (l *load) disturbGateway(ctx context.Context, rng *rand.Rand) error {
 	g := c.gateways[(int(c.current.Load())+rng.IntN(4)/3)%2] // mostly the writer
 	lasts := time.Duration(rng.IntN(3000)) * time.Millisecond
 	disk := g.backUp
-	switch _, noBackup := os.Stat(g.dataDir + ".old"); rng.IntN(6) {
+	harm := rng.IntN(6)
+	if l.choices.needsConsent && c == l.clients[0] && harm > 1 {
+		harm = 5
+	}
+	switch _, noBackup := os.Stat(g.dataDir + ".old"); harm {
 	case 0:
 		l.rec.fault("  pause %s", g.name)
 		err := g.pause()
@@ -301,6 +332,7 @@ func (l *load) finishClient(ctx context.Context, c *client) error {
 		for c.streamed.Load() < last && sleep(ctx, 100*time.Millisecond) {
 		}
 	})
+	l.awaitWebhooks(ctx, c)
 	kill(c.gateways[0].process, c.gateways[1].process)
 	c.current.Store(0)
 	if err := errors.Join(c.gateways[0].wipe(), c.gateways[0].start()); err != nil {
@@ -313,7 +345,7 @@ func (l *load) finishClient(ctx context.Context, c *client) error {
 		inParallel(len(c.paid), 64, func(i int) { c.settle(ctx, c.paid[i]) })
 	})
 	if c.dated {
-		l.observeHorizon(ctx, c.gateways[0])
+		l.observeHorizon(ctx, c)
 	}
 	return nil
 }
@@ -326,7 +358,11 @@ func (l *load) close() error {
 		c.writes.Wait()
 	}
 	kill(l.gateways()...)
-	return l.rec.close()
+	var err error
+	for _, r := range l.receivers {
+		err = errors.Join(err, r.Shutdown(context.Background()))
+	}
+	return errors.Join(err, l.rec.close())
 }
 
 // record loads a network whose validators run, and fail, elsewhere.

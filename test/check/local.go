@@ -30,9 +30,11 @@ type fleet struct {
 func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 	o.dir = filepath.Join(o.out, "network")
 	// With as many operators as seats in a committee, each has one seat in each.
-	members, err := found(ctx, o.binary, o.dir, "--committees", strconv.Itoa(o.committees),
+	members, err := found(ctx, o.binary, o.dir, append([]string{
+		"--committees", strconv.Itoa(o.committees),
 		"--committee-size", strconv.Itoa(o.committeeSize), "--processors", strconv.Itoa(o.committeeSize),
-		"--accounts", strconv.Itoa(150000/o.committeeSize*o.committeeSize), "--epoch", o.epoch.String(), "--checkpoint-epochs", "2")
+		"--accounts", strconv.Itoa(150000 / o.committeeSize * o.committeeSize), "--epoch", o.epoch.String(), "--checkpoint-epochs", "2",
+	}, o.choices.founding...)...)
 	if err != nil {
 		return err
 	}
@@ -40,6 +42,7 @@ func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 	if err != nil {
 		return err
 	}
+	n.pruning = o.choices.pruning
 	l, err := newLoad(o, n)
 	if err != nil {
 		return err
@@ -48,6 +51,9 @@ func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 	f := &fleet{load: l, rng: o.rng("validators")}
 	for id, m := range members {
 		name := fmt.Sprintf("validator-%d", id)
+		if !o.plain {
+			m.Command = append(m.Command, o.choices.validators[id]...)
+		}
 		f.validators = append(f.validators, &process{
 			name: name, command: m.Command, dataDir: m.DataDir, logPath: filepath.Join(o.dir, "logs", name+".log"), rec: l.rec,
 		})
@@ -62,7 +68,9 @@ func runLocal(ctx context.Context, o *options, canCut bool) (err error) {
 		kill(f.validators...)
 		err = errors.Join(err, l.close())
 	}()
-	if err := errors.Join(each(f.validators, (*process).start), l.start(ctx)); err != nil {
+	// This start follows the one that founded the network, and no gateway runs yet to consent to it.
+	first := func(p *process) error { return p.startAs(append(slices.Clone(p.command), "--waive-silent")) }
+	if err := errors.Join(each(f.validators, first), l.start(ctx)); err != nil {
 		return err
 	}
 	if err := f.endure(ctx); err != nil {

@@ -46,7 +46,8 @@ type options struct {
 	horizon                   time.Duration
 	faults, lies              []string
 	validators                []int
-	heavy                     bool
+	heavy, plain              bool
+	choices                   choices
 }
 
 func (o *options) recordPath() string { return filepath.Join(o.out, "record.jsonl") }
@@ -109,6 +110,7 @@ func parse(mode string, args []string) (*options, error) {
 	// overload. No reason is recorded for its being off. Turn it on after a change to how large batches travel. See
 	// journal/independent-check.md.
 	flags.BoolVar(&o.heavy, "heavy", false, "run: add a load that makes large batches; the default faults are then "+strings.Join(heavyFaults, ","))
+	flags.BoolVar(&o.plain, "plain", false, "draw no option from the seed, except --forward and --access-log")
 	lies := flags.String("lies", allLies, "run: what liars choose from")
 	short := flags.Bool("short", false, "run: one round of every fault but overload, on 3 × 4")
 	half := flags.Int("half", 0, "run: 1 or 2, to share the faults with another run")
@@ -144,6 +146,7 @@ func parse(mode string, args []string) (*options, error) {
 	case mode != "run" && (o.binary == "" || o.dir == "" || o.out == ""):
 		return nil, fmt.Errorf("%s needs -binary, -dir and -out", mode)
 	}
+	o.choices = o.choose()
 	return o, nil
 }
 
@@ -159,6 +162,9 @@ func run(ctx context.Context, o *options) (err error) {
 		}
 	}
 	fmt.Printf("seed %d, %d × %d, in %s\n", o.seed, o.committees, o.committeeSize, o.out)
+	if !o.plain {
+		fmt.Println("options:", &o.choices)
+	}
 	if o.binary == "" {
 		o.binary, o.liar = filepath.Join(o.out, "tidewater"), filepath.Join(o.out, "tidewater-liar")
 		build := exec.CommandContext(ctx, "go", "build", "-o", o.out+"/", module+"/cmd/tidewater", module+"/cmd/tidewater-liar")

@@ -22,6 +22,7 @@ type network struct {
 	dir     string
 	genesis genesis
 	admin   []string // each validator's status address
+	pruning []int    // validators that the check has told to prune
 }
 
 type genesis struct {

@@ -89,7 +89,9 @@ type op struct {
 	Suspended  []int `json:"suspended,omitempty"`
 	Reinstated []int `json:"reinstated,omitempty"`
 
-	Limits *limits `json:"limits,omitempty"` // that an amendment sets
+	KeepsUndated bool    `json:"keeps_undated,omitempty"`
+	KeptKey      bool    `json:"kept_key,omitempty"` // gateways that were shut out are given their former key too
+	Limits       *limits `json:"limits,omitempty"`   // that an amendment sets
 
 	Clock      int64  `json:"clock_ns,omitempty"` // the time of day at which the record's clock started
 	Held       uint64 `json:"held,omitempty"`

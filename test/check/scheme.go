@@ -117,8 +117,12 @@ func (f *fleet) replaceKey(ctx context.Context, dir string, through *gateway, se
 	}
 	f.linger(ctx)
 	kill(gateways...)
-	f.rec.add(&op{Kind: opShutOut, Processor: robbedID, After: o.Position, Held: f.rec.position()})
-	err = os.Rename(filepath.Join(dir, "processor-"+name+".key"), f.net.keyPath(robbedID))
+	f.rec.add(&op{Kind: opShutOut, Processor: robbedID, After: o.Position, Held: f.rec.position(), KeptKey: f.choices.keepsFormerKeys})
+	former := filepath.Join(dir, "former.key")
+	for _, g := range gateways {
+		g.command = append(g.command, f.choices.afterRekey(former)...)
+	}
+	err = errors.Join(os.Link(f.net.keyPath(robbedID), former), os.Rename(filepath.Join(dir, "processor-"+name+".key"), f.net.keyPath(robbedID)))
 	return errors.Join(err, each(gateways, (*process).start))
 }
 

@@ -31,7 +31,7 @@ func (w *world) amend() {
 		size++
 	}
 	if w.chance(0.7) && size > roster.Genesis.Params.Seats() && faults(size-1) >= w.unreliable() {
-		id := pick(w.random, roster.Fleet...)
+		id := pick(w.random, slices.DeleteFunc(slices.Clone(roster.Fleet), func(id ledger.ValidatorID) bool { return w.byID[id] == w.soundArchive })...)
 		leaver := roster.Validators[id]
 		leaver.Removed = true
 		amendment.Validators = append(amendment.Validators, ledger.Change{ID: id, Validator: leaver})

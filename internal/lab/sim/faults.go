@@ -250,7 +250,9 @@ func wrongClock(w *world) func() {
 func (w *world) forgetting(harm func(*machine)) func() {
 	spare := w.spare()
 	victims := slices.DeleteFunc(w.victims(), func(m *machine) bool {
-		if m.up() && !m.faulty && !m.amnesiac {
+		if m == w.soundArchive {
+			return true
+		} else if m.up() && !m.faulty && !m.amnesiac {
 			spare--
 			return spare < 0 && !w.mayHalt
 		}

@@ -123,7 +123,7 @@ func (r *referee) checkTime(m *machine, d *drafted) {
 		return
 	}
 	// A validator that has missed its own deadlines allows for that, by eight units of its timing at most.
-	skew := 1500*ms + 8*max(50*ms, r.w.params().Round/2)
+	skew := 1500*ms + m.moreSkew + 8*max(50*ms, r.w.params().Round/2)
 	claimed := time.Unix(0, d.header.Time)
 	if ahead := claimed.Sub(m.now()); ahead > skew {
 		r.w.fail("false time: %s voted for header %d, which is %v ahead of its clock", m.name, d.header.Height, ahead)

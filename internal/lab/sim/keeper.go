@@ -109,7 +109,8 @@ func (m *machine) view() shares.View {
 // replicaConfig starts the keeper, if there is to be one.
 func (m *machine) replicaConfig() catchup.Config {
 	if m.w.coding == nil {
-		return catchup.Config{Config: m.config}
+		m.options.Config = m.config
+		return m.options
 	}
 	config := shares.Config{Self: m.id, Identity: m.config.Identity, Timing: m.config.Timing, LeastVouched: 1}
 	config.Retention = catchup.Retention{Keep: m.w.coding.keep, Whole: m == m.w.coding.whole}

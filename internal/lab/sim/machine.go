@@ -22,6 +22,7 @@ type machine struct {
 	// computer names the hardware that it may share with other validators.
 	computer string
 	config   validator.Config
+	options  catchup.Config // beyond those of the validator within
 	disk     *disk
 	// All that comes and goes passes through hear and say, which a liar wraps.
 	hear func(from wire.Peer, m wire.Message)
@@ -34,6 +35,9 @@ type machine struct {
 	rejoinedFromOld bool
 	forgotAt        uint64
 	clockSetAt      time.Duration
+	moreSkew        time.Duration // than the default, that its operator allows
+	keepsAnchor     bool          // in config, where it outlives the disk
+	archived        uint64        // the most blocks that it has held from the first on, while validators prune
 	memory
 }
 
@@ -95,7 +99,11 @@ func (m *machine) start() {
 	// A liar's core must not stand down on seeing the votes that are cast in its name.
 	m.config.TrustJournal = m.config.TrustJournal || m.faulty
 	m.memory = memory{height: state.Height(), startedAt: w.now}
-	m.core = catchup.New(m.now(), m.replicaConfig(), m.disk, state, live)
+	config := m.replicaConfig()
+	if w.onConfig != nil {
+		w.onConfig(config)
+	}
+	m.core = catchup.New(m.now(), config, m.disk, state, live)
 	w.launch(m.host, m)
 }
 
@@ -158,6 +166,7 @@ func (m *machine) step() time.Time {
 		m.w.onWrite(m, effects.Save)
 	}
 	m.w.referee.observe(m, &effects)
+	m.noteKept(&effects)
 	for _, e := range effects.Send {
 		m.send(e)
 	}

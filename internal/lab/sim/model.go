@@ -160,7 +160,7 @@ func (w *world) randomTransfer(p ledger.ProcessorID) ledger.Entry {
 		return [...]uint32{0, 1, 2, processors[p].Accounts - 1, processors[p].Accounts / 2, processors[p].Accounts}[w.random.IntN(26)/5]
 	}
 	return ledger.Entry{
-		Key: ledger.KeyOf(w.random.Uint64()), From: ledger.Account{Processor: p, Index: index()},
+		Key: w.transferKey(), From: ledger.Account{Processor: p, Index: index()},
 		To:     ledger.Account{Processor: ledger.ProcessorID(w.random.IntN(len(processors))), Index: index()},
 		Amount: 1 + w.random.Int64N(processors[p].OpeningBalance),
 	}

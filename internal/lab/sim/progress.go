@@ -155,7 +155,7 @@ func (w *world) laggard(height uint64) string {
 		if status := m.core.Status(); !status.Voting || !status.Current || status.Height < height {
 			return fmt.Sprintf("%s is at height %d of %d, voting=%t, current=%t", m.name, status.Height, w.referee.height(), status.Voting, status.Current)
 		}
-		if holes := m.disk.Holes(); height > 0 && len(holes) > 0 && (w.coding == nil || !m.core.Status().Complete) {
+		if holes := m.disk.Holes(); height > 0 && len(holes) > 0 && (w.coding == nil && !m.prunes() || !m.core.Status().Complete) {
 			return fmt.Sprintf("%s lacks blocks %v", m.name, holes)
 		}
 	}

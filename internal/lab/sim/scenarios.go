@@ -55,6 +55,7 @@ var Scenarios = []Scenario{
 	{"hidden-seals", 0, longEpochs, hiddenSeals},
 	{"left-views", 20, small, leftViews},
 	{"flapping-views", 0, small, flappingViews},
+	{"options", 0, configurable, anyOptions},
 	{"two-batches", 0, committeeOfSeven, twoBatches},
 	{"succession", 0, func(r *rand.Rand) Shape { return pick(r, small, lasting, lasting, raceable)(r) }, succession},
 	{"races", 0, raceable, racing},

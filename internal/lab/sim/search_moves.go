@@ -239,6 +239,8 @@ func (r *raid) overhear(m wire.Message) {
 		}
 	case *wire.Draft:
 		r.work += workOfSignature
+	case *wire.Updates: // a node rations what one key may read, and a simulated one proves every block that is asked for
+		r.work += len(m.Updates)
 	case *wire.Vote:
 		r.digests[m.Instance] = m.Digest
 		r.noteVotes(&m.Certificate)

@@ -88,7 +88,10 @@ type world struct {
 	fsync   time.Duration // the longest that one takes
 	probing time.Duration // when validators next notice changed links
 
-	drawsOptions bool // for its clients, from the seed
+	drawsOptions bool      // those of its clients that change nothing that the referee expects; options.go draws the others
+	datesKeys    bool      // as a horizon requires
+	soundArchive *machine  // nil unless validators prune
+	onConfig     func(any) // if not nil, it sees the configuration of each process that starts
 
 	// spareKeys are the long-term keys that amendments may give the clients' processors, in turn.
 	spareKeys map[ledger.ProcessorID][]*keys.Private
