@@ -18,7 +18,8 @@ The referee allows `forgotten` and a skipped feed only beyond the horizon, a ref
 
 **The lists.** Two tests named `TestEachOptionIsDrawnOrListedWithAReason` fail for a new option. One walks the configurations that simulated processes are started with. The other reads the program's help and its template of settings.
 
-**What it found.** No fault of the product. These were mistakes of the tests:
+**What it found.** One seed of 3,000 in the simulator [missed the bound on waits](bugs/bug-1381-a-newcomer-beside-a-liar.md). Two runs of the check had returns that stayed pending for ever. That came from 583bc685, and 0ede29ec had already mended it.
+The rest were mistakes of the tests:
 
 | What failed | Why |
 |---|---|

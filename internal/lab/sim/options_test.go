@@ -20,6 +20,7 @@ var undrawn = map[string]string{
 	"validator.Cores":        "a run has one goroutine",
 	"validator.Pace":         "package catchup sets it, whatever it is given",
 	"validator.Restorations": "the same",
+	"validator.Aside":        "only a restart order gives up a log, and no scenario has one",
 	"validator.Collect":      "it only tells the process about memory",
 	"validator.Prepare":      "the same",
 }
