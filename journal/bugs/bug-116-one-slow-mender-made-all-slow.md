@@ -35,6 +35,14 @@ The figures are of the simulation with 240 keepers and 1,000 volumes, with every
 
 Of the first row's 5,269 decodings, 996 were a volume's first. There are now 1,818.
 
+Sixteen real validators then shared three cores at 30,000 transfers a second, with their folders in memory, and four were wiped. So small a fleet has no menders. Old and new alternated.
+
+| | Before | After |
+|---|---|---|
+| The last votes, s | 5.2, 4.1, 2.8 | 5.1, 4.4, 4.2 |
+| The last is `complete`, s | 9.5, 8.0, 8.7 | 8.7, 7.4, 7.9 |
+| The whole run's p99, ms | 1,096, 510, 1,529 | 619, 805, 894 |
+
 **Cost.** A liar that serves as a twin and is silent as a mender holds up one share for 16 s, once for each asker. A restoration may queue 1.5 s of data on its machine's link, where it queued 4 MiB.
 
 **Not changed.** A wiped validator still codes the 100 or so volumes that it has replayed, where it could fetch their shares. Holders still pay for their disks' waits.
