@@ -43,6 +43,13 @@ Sixteen real validators then shared three cores at 30,000 transfers a second, wi
 | The last is `complete`, s | 9.5, 8.0, 8.7 | 8.7, 7.4, 7.9 |
 | The whole run's p99, ms | 1,096, 510, 1,529 | 619, 805, 894 |
 
+**On 240 real validators,** in one run at the full load with 60 wiped, half were `complete` after 177 s and 95% after 297, while the load went on. They took in 602 MB of shards to repair 560.
+But the restoration was no quicker, and half voted after 103 s and 95% after 197, against a target of 120. The worst p99 was 8.1 s.
+
+**What stands in the way of voting.** Blocks now came at 20 to 32 MB/s, and those who restored used 0.24 to 0.31 of a core, where they had used 0.2. That is about the floor down to which they [give way](../one-budget.md) on a full machine.
+Four of them, from quick to slow, needed 17 to 22 s of processor time to restore, and 25 to 51 s in all to vote. Most of that is for the 900 MB of blocks that the scan spans, and for 400 to 1,000 MB of replay, which grows while they wait.
+So it takes a shorter scan, cheaper blocks, or a higher floor. The last would come out of the voters' time, and their p99 misses its target already.
+
 **Cost.** A liar that serves as a twin and is silent as a mender holds up one share for 16 s, once for each asker. A restoration may queue 1.5 s of data on its machine's link, where it queued 4 MiB.
 
 **Not changed.** A wiped validator still codes the 100 or so volumes that it has replayed, where it could fetch their shares. Holders still pay for their disks' waits.
