@@ -8,3 +8,5 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 2. Where do the seconds go between a blackout and the first receipts?
 
 Both ran first on 240 validators, on 60 machines of two cores.
+
+Only 960 can then show whether the targets are met. There a lane has eight committees, where one that loses its quorum here leaves its whole lane to one other, and audits gave up only at that size.

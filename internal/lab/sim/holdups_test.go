@@ -186,6 +186,21 @@ func TestAHeaderSeldomWaitsForAnAggregator(t *testing.T) {
 	})
 }
 
+func TestOneCommitThatNeverComesCostsUnderASecondAndNoLeader(t *testing.T) {
+	forSeeds(t, Shape{Committees: 4, Size: 10}, func(h *timed) {
+		c := h.random.IntN(h.shape.Committees)
+		for _, m := range h.followers(c)[:faults(10)] {
+			m.bury()
+		}
+		h.paySteadily(2 * time.Second)
+		leader := h.referee.leader()
+		h.followers(c)[faults(10)].holdCommits(time.Hour)
+		if longest := h.paySteadily(2500 * ms); longest > time.Second || h.referee.leader() != leader {
+			h.fail("a round has waited %v, and validator %d leads in place of %d", longest, h.referee.leader(), leader)
+		}
+	})
+}
+
 func TestACommitteeThatWasSetAsideOrdersAgainOnceItIsPrompt(t *testing.T) {
 	forSeeds(t, Shape{Committees: 4, Size: 10}, func(h *timed) {
 		for c := range h.shape.Committees {

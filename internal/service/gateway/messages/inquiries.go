@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/iso20022"
@@ -14,6 +15,9 @@ import (
 // inquire gives the status that each payment has now. It submits nothing, and does not wait for a hold to end.
 func (x *exchange) inquire(ctx context.Context) error {
 	overtime, _ := x.overtime(ctx)
+	// The history trails what this gateway has told its callers, and a payment that it lacks for that reason is not missing.
+	given := max(x.Client.Progress().Position, x.Writers.Answered())
+	level := sync.OnceValue(func() error { return x.History.Await(overtime, given) })
 	look := func(i int) {
 		o := &x.transactions[i].Original
 		payment, err := x.findEither(overtime, o)
@@ -42,8 +46,12 @@ func (x *exchange) inquire(ctx context.Context) error {
 		if overtime.Err() != nil {
 			break
 		}
-		if look(i); !x.statuses[i].Final() && x.caughtUp() == nil { // another gateway may know more
-			look(i)
+		if look(i); !x.statuses[i].Final() {
+			if x.caughtUp() == nil || level() == nil { // another gateway may know more
+				look(i)
+			} else if x.statuses[i].Position == 0 {
+				x.statuses[i] = undecidedBy(level())
+			}
 		}
 		if !x.statuses[i].IsRejection() {
 			continue
