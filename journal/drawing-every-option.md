@@ -18,7 +18,7 @@ The referee allows `forgotten` and a skipped feed only beyond the horizon, a ref
 
 **The lists.** Two tests named `TestEachOptionIsDrawnOrListedWithAReason` fail for a new option. One walks the configurations that simulated processes are started with. The other reads the program's help and its template of settings.
 
-**What it found.** One seed of 3,000 in the simulator [missed the bound on waits](bugs/bug-1381-a-newcomer-beside-a-liar.md). Two runs of the check had returns that stayed pending for ever. That came from 583bc685, and 0ede29ec had already mended it.
+**What it found.** One seed of 3,000 in the simulator missed the bound on waits, through the open bug [562](bugs/bug-562-a-joiner-is-seated-while-it-abstains.md), and is listed. Two runs of the check had returns that stayed pending for ever. That came from 583bc685, and 0ede29ec had already mended it.
 The rest were mistakes of the tests:
 
 | What failed | Why |
@@ -26,6 +26,7 @@ The rest were mistakes of the tests:
 | Backfill never ended in 3 seeds of 600 | The draw had a pace of 1 MiB/s, which allows one block in 4 s. No setting gives that, so the draw begins at 128 |
 | No validator voted at the check's start | Without the waiver, the start after the founding waits for a gateway. That one start has `--waive-silent` |
 | An undated key was `forgotten` | It was linked to an old one, as the manual allows. The judge now takes that, unless the key had been logged |
+| A forgotten chain seemed to be of the future | The judge took any key with a 7 in the place of the version for a dated one. It now reads the variant too |
 | A gateway with `--keep-undated` had forgotten no event after a lost folder | It must read the whole log, and gets one segment, which stays while no more events come. The manual says that it reads all, so that rule is not applied to it |
 | A webhook gave closures and permits | The judge does not replay those, and had never followed the prober's stream. The prober gets no webhook |
 

@@ -525,7 +525,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1282: a slow feed with a horizon waited for ever for pruned blocks](bug-1282-a-slow-feed-waited-for-pruned-blocks.md)
 - [1283: a release that came in the middle of a search passed for no deposit](bug-1283-a-release-passed-for-no-deposit.md)
 - [1380: a seed of the search took minutes](bug-1380-a-seed-of-the-search-took-minutes.md)
-- [1381: a newcomer that sits out beside a liar stops its committee](bug-1381-a-newcomer-beside-a-liar.md)
 - [1263: in an overload over long links, a quiet processor waits longer](bug-1263-a-longer-queue-over-long-links.md)
 - [1264: members that left a view at once spoilt the first header after many faults](bug-1264-early-complaints-spoil-a-header.md)
 - [1265: the independent check refused a true answer after a key was replaced](bug-1265-the-judge-refused-a-true-answer.md)

@@ -26,7 +26,7 @@ func (c *client) keyOf(date time.Time) string {
 
 // dateOf gives the date of a version 7 UUID, and 0 for any other key.
 func dateOf(key string) int64 {
-	if len(key) != 36 || key[14] != '7' {
+	if len(key) != 36 || key[14] != '7' || !strings.Contains("89ab", key[19:20]) {
 		return 0
 	}
 	ms, _ := strconv.ParseInt(strings.ReplaceAll(key[:13], "-", ""), 16, 64) // what is not hexadecimal has no date

@@ -14,13 +14,14 @@ func TestAKeyIsForgottenWithItsChainOnlyIfItIsNotLogged(t *testing.T) {
 		loggedAt   uint64
 		violations int
 	}{
-		"linked to an old key":       {[]transfer{linked(old), {Key: "7"}}, 0, 0},
-		"linked to a later, old key": {[]transfer{linked("7"), {Key: old}}, 0, 0},
-		"logged afterwards":          {[]transfer{linked(old), {Key: "7"}}, 6, 0},
-		"logged already":             {[]transfer{linked(old), {Key: "7"}}, 5, 1},
-		"linked to a recent key":     {[]transfer{linked(recent), {Key: "7"}}, 0, 1},
-		"after an old key":           {[]transfer{{Key: old}, {Key: "7"}}, 0, 1},
-		"before an old key":          {[]transfer{{Key: "7"}, {Key: old}}, 0, 1},
+		"linked to an old key":               {[]transfer{linked(old), {Key: "7"}}, 0, 0},
+		"linked to a later, old key":         {[]transfer{linked("7"), {Key: old}}, 0, 0},
+		"beside a key that only looks dated": {[]transfer{linked(old), linked("c27a66d4-646c-72b9-0000-0001000034c2"), {Key: "7"}}, 0, 0},
+		"logged afterwards":                  {[]transfer{linked(old), {Key: "7"}}, 6, 0},
+		"logged already":                     {[]transfer{linked(old), {Key: "7"}}, 5, 1},
+		"linked to a recent key":             {[]transfer{linked(recent), {Key: "7"}}, 0, 1},
+		"after an old key":                   {[]transfer{{Key: old}, {Key: "7"}}, 0, 1},
+		"before an old key":                  {[]transfer{{Key: "7"}, {Key: old}}, 0, 1},
 	} {
 		j := &judge{checks: map[string]int{}, violations: map[string][]string{}, clock: now.UnixNano()}
 		j.log, j.shown = &replay{byName: map[name]entry{}}, map[string]timeline{"": {{Position: 5}}}

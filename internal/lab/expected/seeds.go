@@ -18,7 +18,7 @@ type Seed struct {
 // Seeds is the list. Any change to the protocol makes a seed play another run, so one that passes is reported, and fails nothing.
 var Seeds = []Seed{
 	{Scenario: "everything", Number: 56701344, Bug: "562"},
-	{Scenario: "options", Number: 880460, Bug: "1381"},
+	{Scenario: "options", Number: 880460, Bug: "562"},
 }
 
 // ListedSeed returns the entry for a run, if it has one.
