@@ -28,6 +28,7 @@ type env struct {
 	place  int // its own, or -1
 
 	extraCount int // how many extra shards each validator keeps, when it keeps any
+	mostExtras int // likewise, in this fleet or the founding one
 
 	effects Effects
 }

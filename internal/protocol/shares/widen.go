@@ -147,6 +147,18 @@ func (k *Keeper) readExtras(v *Volume) (extras []Share, missing []int) {
 	})
 }
 
+// describedOrDoubted begins a new pass if a descriptor has gone bad. The scrub mends that, but may be weeks away.
+func (k *Keeper) describedOrDoubted(number uint64) *Volume {
+	v, err := k.disk.Volume(number)
+	if err != nil {
+		k.note("share_damaged", "of volume %d, so this validator checks its shares again", number)
+		k.doubtTome(number)
+		k.doubt()
+		return nil
+	}
+	return v
+}
+
 // extendExtras reads back those of the next volume, or goes on making them.
 func (k *Keeper) extendExtras(now time.Time) bool {
 	h := &k.wide.held
@@ -158,19 +170,20 @@ func (k *Keeper) extendExtras(now time.Time) bool {
 	}
 	if h.through < k.unsafe() {
 		_, v := search(k.disk, func(v *Volume) bool { return v.Last >= k.unsafe() })
-		if v == nil || v.First() > k.unsafe() {
+		if v == nil {
 			h.due = now.Add(k.Timing.Heartbeat)
 			return false
+		} else if h.next, h.again = v.Number, v.Number; v.First() > k.unsafe() { // the search has passed over one that it could not read
+			k.describedOrDoubted(v.Number - 1)
+			h.due = now.Add(k.Timing.Heartbeat)
+			return true
 		}
-		h.next, h.again = v.Number, v.Number
 	}
 	if h.next >= k.count() {
 		return false
 	}
-	v, err := k.disk.Volume(h.next)
-	if err != nil { // the scrub mends that, but may be weeks away
-		k.note("share_damaged", "of volume %d, so this validator checks its shares again", h.next)
-		k.doubt()
+	v := k.describedOrDoubted(h.next)
+	if v == nil {
 		return true
 	}
 	extras, missing := k.readExtras(v)
@@ -249,8 +262,13 @@ func (k *Keeper) scrubExtras(now time.Time) bool {
 	if h.through < k.unsafe() || now.Before(h.dueAgain) {
 		return false
 	}
-	v, err := k.disk.Volume(h.again)
-	if h.again >= h.next || err != nil || v.Last < k.unsafe() {
+	var v *Volume
+	if h.again < h.next {
+		if v = k.describedOrDoubted(h.again); v == nil {
+			return true
+		}
+	}
+	if v == nil || v.Last < k.unsafe() {
 		if _, v = search(k.disk, func(v *Volume) bool { return v.Last >= k.unsafe() }); v != nil {
 			h.again = v.Number
 		}

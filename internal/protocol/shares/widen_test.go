@@ -224,3 +224,39 @@ func TestExtraShardsAreMadeOnlyIfBlocksWouldGo(t *testing.T) {
 		}
 	}
 }
+
+// Blocks are dropped on extra shards. All but a few then go back to backups from before, and an order keeps the survivors' log.
+func TestASurvivorsExtraShardsAreFoundAfterAnOrder(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random, f := rand.New(rand.NewPCG(seed, 1303)), newFleet(t, 4, 4+3*int(seed%2))
+			f.run(settling)
+			var backups []member
+			for _, m := range f.members {
+				backups = append(backups, member{volumes: maps.Clone(m.volumes), shares: maps.Clone(m.shares), marked: m.marked, gone: m.gone})
+			}
+			lost := catchup.Span{First: f.State.Height() + 1}
+			_, others := f.silence(random, ledger.Faults(len(f.members)))
+			f.run(4 * settling)
+			survivor := others[0]
+			lost.Last = survivor.Status().Safe
+			survivor.gone.Last = lost.Last
+			for i, m := range f.members {
+				if b := &backups[i]; m != survivor {
+					m.volumes, m.shares, m.marked, m.gone, m.lost, m.annex, m.down = b.volumes, b.shares, b.marked, b.gone, lost, annex{}, false
+				}
+			}
+			f.restartLog()
+			f.run(60 * time.Second)
+			for _, m := range f.members {
+				if s := m.Status(); s.Unchecked > 0 || s.Lost.Last > 0 || lost.Last < lost.First {
+					t.Fatalf("only validator %d had the blocks %v, and validator %d has %+v", survivor.id, lost, m.id, s)
+				}
+			}
+			if !f.readsAll(others[1], lost.Last) {
+				t.Error("some kept blocks are not served")
+			}
+		})
+	}
+}
