@@ -544,3 +544,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1363: a validator that loaded slowly resumed before a running gateway could show its seal](bug-1363-a-slow-load-outran-a-seal.md)
 - [1364: a gateway reported two logs after an ordinary restart order](bug-1364-an-order-passed-for-a-second-log.md)
 - [1268: an inquiry said that a posted payment was not in the log](bug-1268-an-inquiry-missed-a-posted-payment.md)
+- [1303: after a restart order, nobody asked for extra shards](bug-1303-an-order-hid-extra-shards.md)
