@@ -26,6 +26,10 @@ Gateways and validators of 5151f1b8 keep the old rule. Only four standbys are na
 **Tests.** `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` was expected to fail, and passes. `TestAWritersWordCountsOnceItsStandbysAreHeard` draws the standbys and the times, and has an ordinary blackout first.
 `TestAWriterThatASpareReplacedDoesNotConsent` has the generation. All fail without the fix. `TestAWriterNamesOnlyTheStandbysThatRun` has a validator that forges and repeats beacons.
 
+**Two holes in the first version,** which a model that tested it found on real processes. Nobody announced itself until the processor had written, though every folder has a sighting then, so a second log was sealed.
+And a writer's folder that had been moved, which does not know its generation, passed for a deposed one, so a sound fleet waited. One that 5151f1b8 wrote last would have too.
+`TestClientsOfAProcessorThatHasNotWrittenNameEachOther` and `TestOnlyASightingThatIsKnownToBeOfAnEarlierGenerationIsPassedOver` fail without their fixes.
+
 **What no fix can mend.** In one run, the writer and every validator lose power together. In another, the writer dies as the snapshots are taken, a spare is first started after that and pays, and the validators are then set back. The spare and the other half of the processors stay away.
 No disk that comes back was written after the spare began, so all who speak hold and hear the same in both runs. The first must resume without operators, so the second does. The case `after them` is expected to fail.
 

@@ -316,3 +316,15 @@ func TestASlowLoadLeavesClientsTheirTimeToShowASeal(t *testing.T) {
 		}
 	}
 }
+
+// A copy of the writer's folder, or one that 5151f1b8 wrote last, has neither an ID nor a generation.
+func TestOnlyASightingThatIsKnownToBeOfAnEarlierGenerationIsPassedOver(t *testing.T) {
+	for company, resumes := range map[wire.Company]bool{{}: true, {Generation: 1, Self: 7}: true, {Self: 7}: false, {Standbys: wire.Standbys{7}}: false} {
+		s := unheard(t, usedBy(1, 1, ledger.LatestProtocol))
+		word := s.word(0)
+		word.SetCompany(company)
+		if s.say(0, 1, word); s.resumes() != resumes {
+			t.Errorf("with %+v, that it resumes is %t", company, !resumes)
+		}
+	}
+}

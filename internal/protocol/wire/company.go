@@ -18,6 +18,9 @@ type Company struct {
 	Standbys   Standbys
 }
 
+// KnowsGeneration is false for a folder that is a copy, or that an earlier release wrote last.
+func (c *Company) KnowsGeneration() bool { return c.Generation != 0 || c.Self != 0 }
+
 // companyMark begins a Company that stands in the place of an Observation's Roster. Programs that know of none take it for
 // a roster that they have never seen, which means nothing to them.
 const companyMark = "\xffco\xff"

@@ -308,3 +308,15 @@ func TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting(t *testing.T) {
 		t.Errorf("the clone has %+v, and the writer %+v", clone.seen, original.seen)
 	}
 }
+
+// Each has a sighting, since none has been deposed.
+func TestClientsOfAProcessorThatHasNotWrittenNameEachOther(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	a, b := &keptIndex{MemoryIndex: NewMemoryIndex(1)}, &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+	w.start(withIndex(a))
+	w.start(withIndex(b))
+	w.run(4 * time.Second)
+	if a.seen.Folder == 0 || a.seen.Standbys[0] != b.seen.Folder || b.seen.Standbys[0] != a.seen.Folder {
+		t.Errorf("they have %+v and %+v", a.seen, b.seen)
+	}
+}

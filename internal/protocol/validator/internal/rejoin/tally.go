@@ -46,7 +46,7 @@ func (r *Rejoiner) stanceOnLog(p ledger.ProcessorID, w word) stance {
 		return unaware
 	case w.company == nil || ordered: // an order ends every generation, and standbys may start on empty folders after it
 		return consents
-	case w.company.Generation < r.env.Log.Books().Of(p).Generation: // another client has taken over since
+	case w.company.KnowsGeneration() && w.company.Generation < r.env.Log.Books().Of(p).Generation: // another client has taken over since
 		return unaware
 	case slices.ContainsFunc(w.company.Standbys[:], func(f wire.FolderID) bool { return f != 0 && !slices.Contains(w.folders, f) }):
 		return unaccompanied

@@ -29,7 +29,7 @@ type beacons struct {
 // Announce tells the processor's other clients that a folder's runs. It takes another two leaders each time.
 func (f *Forwarder) Announce(folder wire.FolderID) {
 	b, now := &f.beacons, f.Head.Cursor().Time
-	if now-b.sentAt < int64(beaconEvery) || f.generation() == 0 || !b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
+	if now-b.sentAt < int64(beaconEvery) || !b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
 		return
 	}
 	m := &wire.Forward{Number: uint64(now)}
