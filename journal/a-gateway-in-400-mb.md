@@ -39,4 +39,38 @@ Payments cannot take a further 32 MiB. So two gateways that are full of payments
 While one entry is late, a client takes little more. Under slow seals a bundle that missed its slot twice so let the log run dry. The room is now what the log has lately carried, for as long as later submissions overtake the late ones in time.
 Without that condition, as in the first patch, an overload kept a longer queue, and `TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot` failed.
 
+## Measured
 
+These are a gateway's resident peaks, in MiB, on three cores of a busy machine that also ran the validators and the load. The promise is 381, and 38 more for the accounts of the two rows in ISO 20022.
+
+| Load | Before | Now |
+|---|---|---|
+| `--max-pending` filled in four stalls | 509, with 524,000 | 355, with 654,000 |
+| The same with references of 64 bytes and receipts | Not run | 355, with 304,000 |
+| 100,000 a second, with heights of 1.0 to 1.3 s, on four validators | 591, 615, 562 | 356, **390**, 353 |
+| The same on eight, with heights of 1.7 to 1.9 s | 589 | 355 |
+| 84,000 memos a second under the instant preset, far behind | 453 | 365, **396** |
+| `scripts/instant.sh 84000`'s load, far behind | 400 | 352 |
+| Instant payments to a payee that freezes | 533 | 403 |
+
+After the 390, both stores were made to save a quarter sooner. That makes a third more files. The 396, the 352 and the run on eight came after that.
+
+**The rate.** On four validators it carried 102, 95 and 102% of the load, and 102, 108 and 104% before: those heights are too quick to tell the two apart. On eight it carried 94% with heights of 1.67 s, and 66% before with 1.88 s, in single runs.
+A transfer cost it 7.4 to 10.4 µs of CPU, and 7.2 to 9.0 before. One with a memo cost 28 and 31 µs, and 38 before.
+With links 60 ms longer, leaders of the seal were replaced again and again. A gateway then carried 38 and 61%, 64% before, and the Go client 55%.
+
+**Sixty processors.** Sixty clients' fixed work fills three cores at rounds of 50 ms, so they ran with rounds of 250 ms, at 6,000 holds a second with memos of 1,900 bytes. A core was idle.
+
+| Three runs each | Clients' cores | Their MiB | p50 beyond the payees' time, s | p99, s |
+|---|---|---|---|---|
+| 5151f1b8 | 1.26, 1.24, 1.16 | 732, 745, 774 | 0.53, 0.53, 0.51 | 0.78, 0.75, 0.66 |
+| Now | 1.25, 1.17, 1.17 | 642, 653, 682 | 0.53, 0.53, 0.51 | 0.83, 0.84, 0.68 |
+
+So the CPU and the median show no loss at that size, and the p99 is 0.02 to 0.09 s longer. With no core to spare, both fell behind alike.
+
+## What is missed
+
+- **A gateway that is short of CPU under memos can pass 400 MB.** The room does not count bodies that await parsing, nor blocks that await the history. Those were 25 and 77 MB in one profile.
+- **Open holds come on top.** Four million take 180 MB, so a gateway that has them and is also full passes 400 MB. That was not run.
+- **Nothing was run on many cores:** neither `scripts/instant.sh 84000`, nor 84,000 memos a second, nor sixty processors at their peak. At 28 µs each, those memos need 2.4 cores for the gateway alone.
+- **The room caps rates where waits are long.** It holds about 110,000 memos of 350 bytes, which is 1.3 s of the peak, or 95,000 instant payments. A larger `--max-pending` enlarges it.

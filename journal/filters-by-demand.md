@@ -13,7 +13,14 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 
 Only the last was built. No file has changed.
 
+These are CPU times from `BenchmarkAges` with random keys, in two runs each on a busy machine, with the files in memory. Its rate gives the largest room.
 
+| Keys | A new key before, µs | Now | A look-up before, µs | Now |
+|---|---|---|---|---|
+| 3 million | 1.9, 1.8 | 1.7, 1.9 | 4.4, 3.9 | 3.9, 3.9 |
+| 30 million | 2.8, 3.2 | 3.3, 3.6 | 5.2, 5.6 | 5.4, 6.5 |
+
+The second run of the new code also saved a quarter sooner, [for the gateway's memory](a-gateway-in-400-mb.md).
 
 **The cost** falls on a busy gateway with over 16 million random keys, and grows with the logarithm of their number. The system must be able to cache the filters, or each of those reads goes to the disk. Before, that was so beyond 500 million keys.
 No run had files beyond memory.

@@ -29,3 +29,8 @@ That one series of `TestNothingGrowsUnderLoadAndFaults` is expected to fail.
 
 **Buffers are now let go** every 10 s, in the client and its writer. `TestTrimmingGivesBackWhatABurstHasLeft` and `TestTrimmingAtAnyMomentLosesNothing` show that. Twenty minutes with that hour's seed then passed, from 23.7 to 26.6 MiB, where 27.1 would fail.
 Profiles of each minute showed two things that still gained: the filters, by 0.1 MiB a minute, and the pool of sockets' buffers, from 7 to 15 of 256 KiB, for a reason that was not found. No hour was run, so that series may still fail.
+
+**The filters [now follow the rate](../filters-by-demand.md),** and not the number of keys. `TestMemoryFollowsTheRateAndNotTheKeys` fails without that. The hour with the same seed then passed: that heap went from 25.9 to 27.2 MiB, where 29.5 would fail,
+and the heap of a gateway with a horizon gained as much. The soak now excuses nothing.
+
+Profiles of that hour showed 1.5 MiB of verdicts that had been reached ahead, on the way to 65,536 of them. They are now kept for about a minute: `TestATrickleOfReturnsKeepsFewVerdictsAhead`.

@@ -34,5 +34,7 @@ It was not kept. A payer would then slow every list for ever, a hold can outlast
 That garbage no longer takes a heap beyond 224 MiB, except by half of what must be scanned, and the pace is set after each collection. Updates that nobody looks for are kept for a second, and spare lists no longer hold on to memos.
 `TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos` and `TestFewBlocksAreKeptUntilOneIsLookedFor` show the first two. The cost is more collections: they were a quarter of the CPU of a gateway with 75,000 memos a second.
 
-**Still over 400 MB.** A gateway took 540 MiB when it fell behind 84,000 memos a second under the instant preset, and 576 with `--max-pending` nearly full. No test shows those.
-`scripts/instant.sh 84000` was not repeated, since it needs 32 cores. At 40,000 on two cores, far behind, a gateway with 2.5 million accounts took 390 MiB, and 425 before.
+**It still took 540 to 670 MiB** when it fell behind the instant preset's peak, or with `--max-pending` nearly full. [One room for all unanswered work](../a-gateway-in-400-mb.md), and half as much for each entry, now keep those to about 355.
+`TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory` fails without that. The cost is a 429 where the waits of memos or instant payments are long, and a third more files.
+
+**Still open.** One of two runs that were far behind on memos, with no core to spare, took 396 MiB. No test shows that, since it depends on the machine.

@@ -24,3 +24,5 @@ Of one processor's 100,000 transfers a second, 50 to 73% were carried. Of four p
 
 **The client's half is fixed.** An entry is late only after twice the time that bundles lately take: see [the journal](../bounds-that-follow-the-seal-in-the-client.md). In `TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad` the client accepted 64% of the load, and now accepts all.
 `TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot` draws other loads and waits.
+
+**At a gateway,** `--max-pending` and stragglers capped the rate. [Both are eased](../a-gateway-in-400-mb.md), and `TestStragglersDoNotLetASlowLogRunDry` passes. With heights of 1.67 s one carried 94%, which still misses 95%.

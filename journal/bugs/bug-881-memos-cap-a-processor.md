@@ -23,3 +23,4 @@ A client keeps few updates until one is looked for. The finder's first script no
 `TestOnlyTheLinksPartOfAnAnswersTimeShowsAQueue`, `TestARefusedSubmissionIsNotPrepared` and `TestFewBlocksAreKeptUntilOneIsLookedFor`.
 
 **Still open.** The sixty processors, and that rate through a gateway. No test shows either, since they depend on a machine's cores.
+[At a small size](../a-gateway-in-400-mb.md), sixty cost no more CPU than before this fix, and a gateway's CPU for a memo has fallen by a fifth.
