@@ -20,5 +20,7 @@ Doing so after any failure held up the other lanes when no bench could end it, w
 | | A successor's time no longer grows with the fleet's pace | The saved plot passes, and so do 60 seeds of it, of which 5 had failed. But with eight liars in a row, at least 8 of 30 still fail. It also gives a busy fleet's honest successors less time, which was not measured under a real load. It was not kept |
 | Shunning leaves a scar | A first forgery costs 3 s, and not 30 | Seed 9205373's plot uses 12% of its limit, and not 76%. But a liar need only forge twice, and gets one more forgery in each half minute. It was not kept |
 
+A trace shows what stands in the way. Voters answer callers strictly in turn, one in 160 ms, so that a liar further on cannot take the seal from an honest one. So k deaf callers keep a leader for about 1.15 + 0.16k s, which is over 2.4 s from eight on.
+
 The published bound allows a tenure for each of those successors. `TestDeafSuccessorsStretchNoTenure` is expected to fail.
 `TestShunningLeavesNoScar` may: its plot fails at e0575b3, and passes now with nothing mended.

@@ -5,9 +5,15 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **How it showed.** A model that tested 960 validators killed them all for 5 s, on a log of 53 million transfers with no checkpoint yet. The first receipts came 32 s after the restart, against a target of 12.
 Waits reached 52 s, where 46 s are promised at the very worst, and the backlog had not gone after 50 s. That was [one run](../../results/fleet/README.md#the-highest-rate-overload-and-a-blackout), just after an overload in which about seventy validators had fallen behind.
 
-**Cause.** It is not known. The run had no trace, so the 32 s cannot be divided among loading, connecting, catching up and the first seals. It did not repeat on 240 validators:
-with 15 million accounts and 100,000 transfers a second, the first receipts came 7 to 13 s after a real loss of power.
+**Cause.** It repeats on 240 validators, once they have 150 million accounts and 42 million transfers since their last checkpoint. [The trace](../the-limits-on-a-cluster.md#a-blackout) has three parts:
 
-**Status: open.** Repeat it with `scripts/record.py`, and time each of those stages before changing anything. Four validators that load 150 million accounts on two cores are the first suspect.
+1. Loading takes 19.5 s at the median, since four validators share two cores and each needs about 9 s of one.
+2. Each then waited 2 s more before it resumed. Whoever came up in that time missed the first seal.
+3. So the log began with a bare quorum, and most committees had none until the others had rejoined, 8 s later.
 
-**Test.** None shows it yet. The simulator's validators load their disks in no time, and without a cause there is nothing smaller to aim at. A test that was made slow by hand would show only its own delay.
+**Fix, of the second.** The time for which a validator has loaded counts as time for which its log has stood still, if witnesses confirm the height on its disk.
+That first let a validator with the waiver [outrun a client's seal](bug-1363-a-slow-load-outran-a-seal.md), so it now applies only where processors have really consented.
+
+**Status: open.** First receipts came after 23 s, in place of 25, and the worst wait fell from 52 to 36 s. Those are single runs on different machines, with the waiver and before 1363's fix. The target is 12 s, which is less than the loading alone.
+
+**Test.** `TestAfterABlackoutNobodyWaitsAgainForTheTimeThatItLoaded` shows the second part. None shows the first: it is a speed, which `scripts/faults.sh blackout` measures.
