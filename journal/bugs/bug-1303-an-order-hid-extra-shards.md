@@ -7,12 +7,13 @@ Date: 2027-01-10. Commit: 17253c52. Status: current.
 **How it showed.** Blocks had been dropped on extra shards, and most disks were then lost. After the order those blocks stayed unreadable, although one running survivor could decode them alone. Only an import found them.
 
 **Cause.** A gathering asked for extra shards only of volumes that were not safe, and that it knew to be widened. Too few were left to tell the others that. And the safe height passes over a stretch that seems lost, so the survivor stopped reading even its own.
-The stretch also seemed lost too soon: the five beats of waiting for a block ran while no block was being asked for.
 
-**Fix.** A gathering of a volume below an order asks all who may have extra shards before it fails, whatever the marks say. The wait begins once blocks are asked for.
+**Fix.** A validator signs claims of extra shards for as long as it has any. A gathering of a volume below an order asks all who do, whatever the marks say.
+
+**The first form** asked the whole fleet as a last resort. A volume that really was lost then took so long to fail that dropping did not go on in time, and `TestCodingGoesOnAboveAStretchThatAnOrderHasLost` failed.
 
 **Also found, by reading.** A bad descriptor began a new pass without doubting its tome, which that pass would then skim, again and again. The scrub of extra shards began anew at such a volume. Both now doubt the tome. No test has that.
 
-**Cost.** A volume that really is lost is asked for twice in each pass, the second time of about eight times as many validators.
+**Cost.** Liars can have themselves asked for such shards, which slows the search for a volume that is lost.
 
 **Test.** `TestASurvivorsExtraShardsAreFoundAfterAnOrder` fails without the fix, in all four seeds.

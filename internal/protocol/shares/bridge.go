@@ -49,7 +49,7 @@ func (k *Keeper) watchHoles(now time.Time, holes []catchup.Span) {
 	for _, hole := range catchup.Within(catchup.Span{First: k.frontier(), Last: k.view.Height}, holes) {
 		missing += hole.Last - hole.First + 1
 	}
-	if missing != b.missing || !k.active() || k.unsettled { // no block is asked for until that ends
+	if missing != b.missing || !k.active() {
 		b.missing, b.since = missing, now
 	}
 	b.stranded = missing > 0 && k.series != ofProfiles && !k.unsettled && holes[len(holes)-1].Last <= k.orderedAt() && now.Sub(b.since) > strandedBeats*k.period

@@ -49,8 +49,13 @@ type making struct {
 func ExtrasTopic(fleet canon.Hash) canon.Hash { return canon.Sum("extra claims", fleet[:]) }
 
 // allowsExtras is false before protocol 7, whose programs would neither ask for extra shards nor salvage them.
-func (k *Keeper) allowsExtras() bool {
-	return k.series != ofProfiles && k.view.Books.Roster.Protocol >= ledger.Protocol7 && k.extraCount > 0
+func (e *env) allowsExtras() bool {
+	return e.series != ofProfiles && e.view.Books.Roster.Protocol >= ledger.Protocol7
+}
+
+// hearsOfExtras reports whether it asks for the claims of extra shards.
+func (k *Keeper) hearsOfExtras() bool {
+	return k.widens() || k.allowsExtras() && (k.wide.curious || k.stuck() || k.heldFrom > k.origin && k.orderedAt() >= k.origin)
 }
 
 func (k *Keeper) stuck() bool { return k.wide.stuck > stuckBeats*k.period }
@@ -58,7 +63,7 @@ func (k *Keeper) stuck() bool { return k.wide.stuck > stuckBeats*k.period }
 // widens reports whether it is to hold extra shards. A short outage or a repair needs none, and has no time to spare for them.
 func (k *Keeper) widens() bool {
 	needed := k.stuck() && (k.wide.stuck > min(k.Retention.KeepsWhole(), shortOutage/10)*10 || len(k.wide.claims) > k.faults())
-	return k.allowsExtras() && k.last != nil && !k.untied && (needed || k.disk.Widened() > k.disk.Safe())
+	return k.allowsExtras() && k.extraCount > 0 && k.last != nil && !k.untied && (needed || k.disk.Widened() > k.disk.Safe())
 }
 
 // unsafe returns the first height that shares alone have not made safe.
@@ -80,8 +85,9 @@ func (k *Keeper) widen(now time.Time) bool {
 	if k.wide.checkClaims(now) || k.allowsExtras() && k.reviewExtras(now) || k.shedExtras() {
 		return true
 	} else if !k.widens() {
+		_, some := k.disk.OldestExtras()
 		k.wide.held = heldExtras{}
-		return false
+		return some && k.allowsExtras() && k.claimExtras() // of no height, but others learn whom to ask
 	}
 	return k.claimExtras() || k.heldFrom <= k.unsafe() && !k.view.Replaying && (k.extendExtras(now) || k.scrubExtras(now))
 }
