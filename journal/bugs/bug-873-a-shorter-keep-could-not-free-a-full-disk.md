@@ -26,4 +26,5 @@ A network that is founded under protocol 7 has a shard for every four validators
 Three more cases of `TestAShorterKeepFreesAFullDisk` fail without that, and `TestOldClaimsCountOnlyAboveTheLastRestartOrder` has the rest. The cost is that such a disk, if it is full, must be enlarged. An intact folder that nobody marks in a disaster still cannot tell.
 
 **Archives could not free a full disk either,** since only a running validator asked them. A start on a nearly full disk without coded history now asks them before its first write, by the same rule and with the rosters of its newest checkpoint.
-That can delay such a start by 10 s. `TestArchivesFreeAFullDisk` was expected to fail, and passes. `TestAFullDiskIsNotPrunedOnTheWordOfTooFewArchives` guards the rule.
+A model that tested this had it prune on the word of an archive that had been removed since that checkpoint. So the archives must be enough under the later amendments that they show, too: `TestAHearingJudgesArchivesByTheRosterThatTheyShow`.
+The hearing can delay such a start by 10 s. `TestArchivesFreeAFullDisk` was expected to fail, and passes. `TestAFullDiskIsNotPrunedOnTheWordOfTooFewArchives` guards the rule.

@@ -25,9 +25,26 @@ func NewHearing(config Config, disk Disk, books *ledger.Books) *Hearing {
 
 // Receive takes any validator's message.
 func (h *Hearing) Receive(from ledger.ValidatorID, m wire.Message) {
-	if request, ok := answers(m); ok && request != 0 {
-		h.replica.pruner.receive(&h.replica, from, request, m)
+	request, ok := answers(m)
+	if !ok || request == 0 {
+		return
 	}
+	if holdings, ok := m.(*wire.Holdings); ok && !h.follow(holdings.Amendments) {
+		m = &wire.Refusal{Request: request}
+	}
+	h.replica.pruner.receive(&h.replica, from, request, m)
+}
+
+// follow takes an archive's later amendments as pending, so that the archives must be enough under those too. It reports false if
+// they do not follow, or have a restart order.
+func (h *Hearing) follow(amendments []*ledger.Amendment) bool {
+	books := *h.replica.books
+	later, err := books.Pending.Follow(h.replica.config.Scheme, amendments)
+	if err != nil || later.Incarnation() != books.Pending.Incarnation() {
+		return false
+	}
+	books.Pending, h.replica.books = later, &books
+	return true
 }
 
 // Step returns what is to be sent, and what has happened. Keep.PruneBelow is above zero once archives have shown enough.

@@ -288,3 +288,35 @@ func TestNothingIsPrunedOnTheWordOfArchivesThatHaveAnotherLog(t *testing.T) {
 		}
 	}
 }
+
+// After the newest checkpoint of a full disk, one of its two archives may have been removed.
+func TestAHearingJudgesArchivesByTheRosterThatTheyShow(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		s := testnet.New(testnet.Shape{Committees: 1, Size: 4, Reserves: 1, Edit: everyEpoch}).Sealer()
+		for range 5 {
+			s.EndEpoch()
+		}
+		p, books := pastOf(t, s), s.State.Books()
+		disk, _ := p.disk(t, p.top())
+		leaver := books.Roster.Validators[4]
+		if leaver.Removed = true; removed {
+			s.Enact(s.Writer(0), &ledger.Amendment{Validators: []ledger.Change{{ID: 4, Validator: leaver}}})
+		}
+		config := catchup.Config{Retention: catchup.Retention{Archives: ids(1, 4)}}
+		config.Scheme = p.Scheme
+		hearing, below := catchup.NewHearing(config, disk, books), uint64(0)
+		for effects := hearing.Step(); len(effects.Send) > 0; below = effects.Keep.PruneBelow {
+			for _, e := range effects.Send {
+				answer := catchup.Serve(disk, wire.Peer{}, e.Message)
+				if ask, ok := e.Message.(*wire.GetHoldings); ok {
+					answer = &wire.Holdings{Request: ask.Request, Archived: p.top(), Amendments: s.State.Roster().Amendments}
+				}
+				hearing.Receive(ledger.ValidatorID(e.To.ID), answer)
+			}
+			effects = hearing.Step()
+		}
+		if below > 0 == removed {
+			t.Errorf("that an archive has been removed is %t, and it may prune below %d", removed, below)
+		}
+	}
+}

@@ -25,7 +25,6 @@ func (n *node) hearArchives(disk catchup.Disk, newest *chain.Manifest) (below ui
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, hearingTime)
-	defer cancel()
 	answers := make(chan input)
 	pool := mesh.NewPool(mesh.PoolOptions{
 		Roster: books.Roster, Key: n.setup.Secrets.Private(), Addresses: n.setup.Addresses, Dial: n.options.Dial, Log: n.log,
@@ -37,6 +36,7 @@ func (n *node) hearArchives(disk catchup.Disk, newest *chain.Manifest) (below ui
 		},
 	})
 	defer pool.Close()
+	defer cancel() // first, so that no reader waits with an answer
 	config := catchup.Config{Config: validator.Config{Scheme: keys.BLS}, Retention: n.setup.Retention}
 	rand.Read(config.Nonce[:])
 	for hearing := catchup.NewHearing(config, disk, books); ; {
