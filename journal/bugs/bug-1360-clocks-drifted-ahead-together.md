@@ -18,7 +18,7 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 | Any client whose clock is over 15 s behind objects | Built first. The black-box scenario `clocks` sets most gateways' clocks back by a day, and the log must go on. A step or a slow start is no sign of the validators' drift |
 | Let one processor of one stop the log | One clock against a whole fleet's is most likely the wrong one |
 
-**Cost.** None while clocks agree: no message and no wait. Over half of the processors, and at least two, can now stop the log with clocks that drift behind, or with lies, until operators give every validator `--waive-silent`.
+**Cost.** None while clocks agree: no message and no wait. Over half of the processors, and at least two, can now stop the log with clocks that drift behind, or with lies, until their gateways are stopped or shut out, and operators give every validator `--waive-silent`. The guide at first named only the flag, which a model that tested it found not to be enough.
 An earlier attempt was dropped for that cost. A client that objects sends 50 small messages a second, and so keeps dialling the whole fleet. Clients of 5151f1b8 never object, and nor does one that starts when the log is over 15 s ahead already.
 
 **Tests.** `TestClocksThatDriftAheadTogetherAreDoubted` draws the processors, the liars and the drift, and fails without the fix. `TestWhoseObjectionsStopAValidator`, `TestObjectionsThatAreNotRepeatedDoNotAddUp`

@@ -26,6 +26,8 @@ Gateways and validators of 5151f1b8 keep the old rule. Only four standbys are na
 **Tests.** `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` was expected to fail, and passes. `TestAWritersWordCountsOnceItsStandbysAreHeard` draws the standbys and the times, and has an ordinary blackout first.
 `TestAWriterThatASpareReplacedDoesNotConsent` has the generation. All fail without the fix. `TestAWriterNamesOnlyTheStandbysThatRun` has a validator that forges and repeats beacons.
 
+A clone of a standby's volume kept that ID too, so the original answered for it. A standby that hears its own ID from another run now draws a new one: `TestAStandbyOnACloneOfAnothersVolumeIsNamedToo`.
+
 **Two holes in the first version,** which a model that tested it found on real processes. Nobody announced itself until the processor had written, though every folder has a sighting then, so a second log was sealed.
 And a writer's folder that had been moved, which does not know its generation, passed for a deposed one, so a sound fleet waited. One that 5151f1b8 wrote last would have too.
 `TestClientsOfAProcessorThatHasNotWrittenNameEachOther` and `TestOnlyASightingThatIsKnownToBeOfAnEarlierGenerationIsPassedOver` fail without their fixes.
@@ -35,3 +37,6 @@ No disk that comes back was written after the spare began, so all who speak hold
 
 **A clone.** A standby on a clone of the writer's whole volume had the writer's ID and generation, and so a sighting. It now announces itself too, the writer answers its own ID, and the clone gives both up.
 `TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting` fails without that. A clone that never runs beside a writing original is a gateway that was set back with the validators.
+
+**Open.** A standby that has been frozen or cut off for 2.5 s counts as stopped, and may thaw and take over. So may one that is slower than the writer to follow again after a stall. A model that tested this showed the first on real processes.
+The writer cannot tell it from one that has been destroyed, so remembering it for longer makes a blackout wait for every standby that was lost in that time. `TestOnlyWholeDisksGoOnWithoutAnOrder` requires that none waits for one that stopped 3 s before. `TestAWriterThatHasLostSightOfItsStandbyDoesNotConsent` is expected to fail.

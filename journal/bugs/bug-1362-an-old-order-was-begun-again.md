@@ -19,6 +19,9 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 **Cost.** A validator that is restored after the proposal votes only once others have sealed. If a quorum needs it, its operator must delete the file that its log names. It cannot be spared that: its disks and its steps are just those of the fault.
 The same happens if its clock is ahead of the proposer's by more than the time between its start and the proposal, which is at least 5 s.
 
+**A hole,** which a model that tested it found: an old snapshot of the machine with a new data disk could not be marked, since `mark-restored` refused an empty folder. It still says so, but now notes the arrival first.
+Unmarked, such a machine is just like a sound one whose disk was wiped, which the guide lets begin an order. `TestAMachineThatIsMarkedWithAnEmptyFolderBeginsNoOldOrder` has that case.
+
 **What it rests on.** The restored machine's clock is not behind the old order's date. Orders of protocol 6 have no date, and keep the rule of 813. Whole machines that are set back without `mark-restored` are [101](bug-101-unmarked-backups.md).
 
 **Tests.** `TestAnOldOrderThatIsGivenAgainSealsNoSecondLog` was expected to fail, and passes; it now goes on to a new order. `TestOperatorsWhoComeLateHoldUpNoOrder` draws how many are late.

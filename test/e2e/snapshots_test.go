@@ -400,3 +400,19 @@ func TestAnotherProcessorsGatewayTellsOfALostRotation(t *testing.T) {
 		})
 	}
 }
+
+// The standby is away for the writer's last seconds, and then takes over.
+func TestAWriterThatHasLostSightOfItsStandbyDoesNotConsent(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
+		d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(0, 1361))}
+		d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
+		standby := f.Gateway(0, gateway.Config{Standby: true})
+		d.mustPay("at first", 0)
+		time.Sleep(3 * time.Second)
+		standby.Kill()
+		time.Sleep(8 * time.Second)
+		d.mains[0].Kill()
+		standby.Start()
+		expected.Require(t, !d.takeOver(standby), "the snapshots have resumed")
+	})
+}

@@ -1,6 +1,7 @@
 package memfleet
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,13 +23,14 @@ func (p *Program) Restore(backup string) {
 	p.fleet.must(os.CopyFS(p.DataDir, os.DirFS(backup)))
 }
 
-// MarkRestored stops the validator, and runs that command.
+// MarkRestored stops the validator, and runs that command. It may find no folder.
 func (v *Validator) MarkRestored() {
 	v.Stop()
 	setup, err := v.setup()
 	v.fleet.must(err)
-	_, err = node.MarkRestored(setup, v.fleet.logger(v.Log))
-	v.fleet.must(err)
+	if _, err = node.MarkRestored(setup, v.fleet.logger(v.Log)); !errors.Is(err, os.ErrNotExist) {
+		v.fleet.must(err)
+	}
 }
 
 // LoseMachine stops the validator, and deletes what it has written outside its folder: its anchor, its trail and its marks.

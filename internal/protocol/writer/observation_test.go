@@ -320,3 +320,18 @@ func TestClientsOfAProcessorThatHasNotWrittenNameEachOther(t *testing.T) {
 		t.Errorf("they have %+v and %+v", a.seen, b.seen)
 	}
 }
+
+func TestAStandbyOnACloneOfAnothersVolumeIsNamedToo(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	writer, first := &keptIndex{MemoryIndex: NewMemoryIndex(1)}, &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+	w.start(withIndex(writer)).commit(pay(1, 1))
+	w.start(withIndex(first))
+	w.run(3 * time.Second)
+	clone := &keptIndex{MemoryIndex: NewMemoryIndex(1), seal: first.seal, seen: Sighting{Folder: first.seen.Folder}}
+	w.start(withIndex(clone))
+	w.run(10 * time.Second)
+	a, b, named := first.seen.Folder, clone.seen.Folder, writer.seen.Standbys
+	if a == b || named != (wire.Standbys{a, b}) && named != (wire.Standbys{b, a}) {
+		t.Errorf("the standbys are %d and %d, and the writer names %v", a, b, named)
+	}
+}

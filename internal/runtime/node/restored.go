@@ -20,10 +20,11 @@ type Restored struct {
 
 // MarkRestored records that the data folder may lack votes. A start finds that out by itself, unless the whole machine was set back.
 func MarkRestored(setup *config.Setup, log *slog.Logger) (Restored, error) {
-	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
-		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w", setup.DataDir, err)
-	}
 	n := &node{setup: setup, log: log}
+	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
+		n.noteArrival(arrival{date: time.Now().Unix()}) // the machine may have been set back even so
+		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w; only the machine is marked, so it begins no earlier restart order", setup.DataDir, err)
+	}
 	state, err := n.openFolder(store.Options{}, "its operator says so")
 	if err != nil {
 		return Restored{}, err

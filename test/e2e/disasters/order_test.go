@@ -371,3 +371,35 @@ func TestAnImportBringsBackProfiles(t *testing.T) {
 		d.checkProfiles()
 	})
 }
+
+// The machines come back from snapshots that are older than the order. All but one have new data disks, and the flag has stayed.
+func TestAMachineThatIsMarkedWithAnEmptyFolderBeginsNoOldOrder(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		d.trade(2)
+		for _, v := range d.Validators {
+			v.MarkRestored()
+		}
+		start(d.Validators)
+		d.awaitLevel(d.Validators)
+		order := d.Order(d.Validators[0], founding.Changes{})
+		var snapshots []func()
+		for _, v := range d.Validators {
+			snapshots = append(snapshots, v.Snapshot())
+		}
+		d.begin(d.Validators, order)
+		d.trade(2)
+		stop(d.Validators)
+		for i, v := range d.Validators {
+			marks, err := filepath.Glob(filepath.Join(filepath.Dir(d.Dir.ValidatorKey(v.ID)), fmt.Sprintf("validator-%d-%x.used", v.ID, order.Roster.Hash[:8])))
+			d.must(errors.Join(err, os.Remove(marks[0])))
+			if snapshots[i](); i > 0 {
+				v.Wipe()
+			}
+			v.MarkRestored()
+		}
+		start(d.Validators)
+		if time.Sleep(30 * time.Second); status(d.Validators[0]).Height > order.Since.Height {
+			d.t.Errorf("a second log runs from height %d: %+v", order.Since.Height, status(d.Validators[0]))
+		}
+	})
+}

@@ -59,6 +59,8 @@ type Sighting struct {
 	Generation uint64        // the last that a client with this folder held
 	Folder     wire.FolderID // zero until it has seen a header so
 	Standbys   wire.Standbys // as of that header
+	// Run is drawn anew whenever the folder is opened, and is not saved. It tells the folder from a clone that has its ID.
+	Run uint32
 }
 
 // Record is what an Index holds for one key. It takes 64 bytes and has no pointers.

@@ -25,7 +25,7 @@ type standby struct {
 
 type watching struct {
 	standbys []standby
-	recalled bool // those of the folder's last run
+	since    int64 // the time of this run's first live header
 }
 
 // OnStandby takes the folder of another client that runs. Zero is none.
@@ -43,8 +43,8 @@ func (w *Witness) OnStandby(folder wire.FolderID) {
 
 // addCompany gives a sighting the standbys that still run, and a folder its ID. A client that keeps nothing has none, and nobody waits for it.
 func (w *Witness) addCompany(seen *env.Sighting) {
-	if !w.recalled {
-		w.recalled = true
+	if w.since == 0 {
+		w.since = w.head.cursor.Time
 		for _, folder := range seen.Standbys {
 			w.OnStandby(folder)
 		}
@@ -56,15 +56,30 @@ func (w *Witness) addCompany(seen *env.Sighting) {
 		seen.Standbys[i] = s.folder
 	}
 	if seen.Folder == 0 && w.keeper != nil {
-		drawn := canon.Sum("folder", w.env.Config.Seed[:])
-		seen.Folder = wire.FolderID(binary.BigEndian.Uint32(drawn[:]) | 1)
+		seen.Folder = wire.FolderID(w.draw("folder"))
+	}
+	if seen.Run == 0 {
+		seen.Run = w.draw("run")
 	}
 }
 
-// Folder returns the ID of the Writer's folder, or zero, and whether another client has become the writer since that last was.
-func (w *Witness) Folder() (id wire.FolderID, deposed bool) {
+func (w *Witness) draw(what string) uint32 {
+	drawn := canon.Sum(what, w.env.Config.Seed[:])
+	return binary.BigEndian.Uint32(drawn[:]) | 1
+}
+
+// OnNamesake takes the run and the time of a standby's beacon that has this folder's ID. One from before this run may be its own.
+func (w *Witness) OnNamesake(run uint32, time int64) {
+	if seen := w.sighting(); w.since != 0 && time > w.since && run != seen.Run && seen.Run != 0 {
+		seen.Folder = 0
+		w.note(seen)
+	}
+}
+
+// Folder returns the ID of the Writer's folder, or zero, its run, and whether another client has become the writer since that last was.
+func (w *Witness) Folder() (id wire.FolderID, run uint32, deposed bool) {
 	seen := w.sighting()
-	return seen.Folder, seen.Generation != w.head.cursor.Tip.Generation
+	return seen.Folder, seen.Run, seen.Generation != w.head.cursor.Tip.Generation
 }
 
 // Disown follows the news that the folder is a clone of the writer's. It has seen nothing as the writer, and needs an ID of its own.

@@ -36,7 +36,7 @@ func (w *Witness) Saw(live, writing bool) {
 		w.compareClock()
 		w.addCompany(&seen)
 		if seen.Height, seen.Time = at.Height, at.Time; seen.Generation != at.Tip.Generation {
-			seen = env.Sighting{Generation: seen.Generation, Folder: seen.Folder}
+			seen = env.Sighting{Generation: seen.Generation, Folder: seen.Folder, Run: seen.Run}
 		}
 	}
 	w.note(seen)

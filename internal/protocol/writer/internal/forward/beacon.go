@@ -9,15 +9,15 @@ import (
 
 // A writer that dies cannot know whether a standby went on. So each standby with a folder keeps telling the writer that it runs, and the
 // writer's word after a gap names those folders. A beacon is an empty Forward of the zeroth generation, which has no holder. Its Sender is
-// the folder and whether its client is the writer, and its Number the time of that client's last header.
+// the folder, whether its client is the writer and that folder's run, and its Number the time of that client's last header.
 
 const (
 	// beaconEvery is in the log's time.
 	beaconEvery = 400 * time.Millisecond
 	// oldestBeacon bounds how long a validator that repeats one can keep a standby alive.
 	oldestBeacon = 10 * time.Second
-	// writesAt is the byte of a Sender that follows the folder.
-	writesAt = 4
+	// These bytes of a Sender follow the folder.
+	writesAt, runAt = 4, 5
 )
 
 type beacons struct {
@@ -27,13 +27,14 @@ type beacons struct {
 }
 
 // Announce tells the processor's other clients that a folder's runs. It takes another two leaders each time.
-func (f *Forwarder) Announce(folder wire.FolderID) {
+func (f *Forwarder) Announce(folder wire.FolderID, run uint32) {
 	b, now := &f.beacons, f.Head.Cursor().Time
 	if now-b.sentAt < int64(beaconEvery) || !b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
 		return
 	}
 	m := &wire.Forward{Number: uint64(now)}
 	binary.BigEndian.PutUint32(m.Sender[:], uint32(folder))
+	binary.BigEndian.PutUint32(m.Sender[runAt:], run)
 	if f.Generation.Held() {
 		m.Sender[writesAt] = 1
 	}
@@ -46,15 +47,23 @@ func (f *Forwarder) Announce(folder wire.FolderID) {
 	}
 }
 
-// Announced returns the folder of a recent and genuine beacon, or zero, and whether its client is the writer.
-func (f *Forwarder) Announced(m *wire.Forward) (_ wire.FolderID, writes bool) {
+// Beacon is what another client has announced.
+type Beacon struct {
+	Folder wire.FolderID
+	Run    uint32
+	Writes bool
+	Time   int64
+}
+
+// Announced returns a recent and genuine beacon, or the zero one.
+func (f *Forwarder) Announced(m *wire.Forward) Beacon {
 	b := &f.beacons
 	if m.Generation != 0 || len(m.Text) > emptyText || int64(m.Number) < f.Head.Cursor().Time-int64(oldestBeacon) ||
 		!b.secrets.derive(f.env, 0, f.Generation.LongTerm()) {
-		return 0, false
+		return Beacon{}
 	}
 	if _, genuine := b.secrets.open(m, f.env.Config.Processor); !genuine {
-		return 0, false
+		return Beacon{}
 	}
-	return wire.FolderID(binary.BigEndian.Uint32(m.Sender[:])), m.Sender[writesAt] != 0
+	return Beacon{wire.FolderID(binary.BigEndian.Uint32(m.Sender[:])), binary.BigEndian.Uint32(m.Sender[runAt:]), m.Sender[writesAt] != 0, int64(m.Number)}
 }
