@@ -59,6 +59,9 @@ After the 390, both stores were made to save a quarter sooner. That makes a thir
 A transfer cost it 7.4 to 10.4 µs of CPU, and 7.2 to 9.0 before. One with a memo cost 28 and 31 µs, and 38 before.
 With links 60 ms longer, leaders of the seal were replaced again and again. A gateway then carried 38 and 61%, 64% before, and the Go client 55%.
 
+**With quick seals,** three runs each, alternately. Of 120,000 transfers a second, with no core to spare, it carried 93, 90 and 80% at 8.0 to 8.2 µs each, in 237 to 284 MiB. Before, that was 79, 85 and 94% at 8.0 to 9.5 µs, in 354 to 396 MiB.
+At 3,000 instant payments a second, its CPU and its memory were as before.
+
 **Sixty processors.** Sixty clients' fixed work fills three cores at rounds of 50 ms, so they ran with rounds of 250 ms, at 6,000 holds a second with memos of 1,900 bytes. A core was idle.
 
 | Three runs each | Clients' cores | Their MiB | p50 beyond the payees' time, s | p99, s |

@@ -19,6 +19,7 @@ These are CPU times from `BenchmarkAges` with random keys, in two runs each on a
 |---|---|---|---|---|
 | 3 million | 1.9, 1.8 | 1.7, 1.9 | 4.4, 3.9 | 3.9, 3.9 |
 | 30 million | 2.8, 3.2 | 3.3, 3.6 | 5.2, 5.6 | 5.4, 6.5 |
+| 100 million, once | 3.7 | 5.4 | 4.9 | 7.5 |
 
 The second run of the new code also saved a quarter sooner, [for the gateway's memory](a-gateway-in-400-mb.md).
 
