@@ -60,3 +60,22 @@ func TestWorkOfTheBudgetKeepsNothingMoreUrgentWaiting(t *testing.T) {
 		})
 	}
 }
+
+// A request for an old block may wait for other validators' shards, and so for this asker's own answers.
+func TestAShardDoesNotWaitBehindItsAskersRequestForABlock(t *testing.T) {
+	const backfill = 1<<63 | 7
+	var stuck atomic.Bool
+	f := startEdited(t, Options{Answer: func(_ wire.Peer, m wire.Message) wire.Message {
+		if blocks, ok := m.(*wire.Blocks); ok && blocks.Request == backfill {
+			stuck.Store(true)
+			<-t.Context().Done()
+		}
+		return m
+	}}, 0, nil, testnet.Shape{})
+	f.current.Store(true)
+	f.pay(2*recentBlocks, 1)
+	asker := f.connect(f.Identities[1])
+	asker.Send(&wire.GetBlocks{Request: backfill, From: 1, Count: 1}, 0)
+	eventually(t, "the block is held up", stuck.Load)
+	ask[*wire.Shard](asker, &wire.GetShard{Index: wire.Descriptor})
+}
