@@ -545,3 +545,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1364: a gateway reported two logs after an ordinary restart order](bug-1364-an-order-passed-for-a-second-log.md)
 - [1268: an inquiry said that a posted payment was not in the log](bug-1268-an-inquiry-missed-a-posted-payment.md)
 - [1303: after a restart order, nobody asked for extra shards](bug-1303-an-order-hid-extra-shards.md)
+- [1304: a request for a shard waited behind its asker's request for a block](bug-1304-a-shard-waited-behind-a-block.md)

@@ -12,7 +12,7 @@ Date: 2027-01-10. Commit: 17253c52. Status: current.
 
 **The first form** asked the whole fleet as a last resort. A volume that really was lost then took so long to fail that dropping did not go on in time, and `TestCodingGoesOnAboveAStretchThatAnOrderHasLost` failed.
 
-**Also found, by reading.** A bad descriptor began a new pass without doubting its tome, which that pass would then skim, again and again. The scrub of extra shards began anew at such a volume. Both now doubt the tome. No test has that.
+**Also found, by reading.** A bad descriptor began a new pass without doubting its tome, which that pass would then skim, again and again. The scrub of extra shards began anew at such a volume. Both now doubt the tome. A model that tested it saw that on real processes, and saw it mended. No test of the project has it.
 
 **Cost.** Liars can have themselves asked for such shards, which slows the search for a volume that is lost.
 
