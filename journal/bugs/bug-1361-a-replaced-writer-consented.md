@@ -22,6 +22,7 @@ A validator counts that word only if the generation is its log's last, and each 
 **Cost.** After a blackout, a processor counts only once the standbys that ran in the log's last seconds are back on their own folders. If over half of the processors have lost such a folder, or moved it, operators must give the waiver.
 So must they if those writers died between sending a swap and seeing it. A standby sends two messages of about 60 bytes for each block, at most every 0.4 s, and it and the writer each ask an HSM for one more signature at their start. The seal's file has 52 more bytes in each slot.
 Gateways and validators of 5151f1b8 keep the old rule. Only four standbys are named.
+In the black-box scenario `blackout`, with four validators on two cores, the longest wait after everything was killed was 8.2 s for both of two seeds, and had been 7.8 and 8.1 s. Those include the time without power.
 
 **Tests.** `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` was expected to fail, and passes. `TestAWritersWordCountsOnceItsStandbysAreHeard` draws the standbys and the times, and has an ordinary blackout first.
 `TestAWriterThatASpareReplacedDoesNotConsent` has the generation. All fail without the fix. `TestAWriterNamesOnlyTheStandbysThatRun` has a validator that forges and repeats beacons.
@@ -39,4 +40,4 @@ No disk that comes back was written after the spare began, so all who speak hold
 `TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting` fails without that. A clone that never runs beside a writing original is a gateway that was set back with the validators.
 
 **Open.** A standby that has been frozen or cut off for 2.5 s counts as stopped, and may thaw and take over. So may one that is slower than the writer to follow again after a stall. A model that tested this showed the first on real processes.
-The writer cannot tell it from one that has been destroyed, so remembering it for longer makes a blackout wait for every standby that was lost in that time. `TestOnlyWholeDisksGoOnWithoutAnOrder` requires that none waits for one that stopped 3 s before. `TestAWriterThatHasLostSightOfItsStandbyDoesNotConsent` is expected to fail.
+The writer cannot tell it from one that has been destroyed, so remembering it for longer makes a blackout wait for every standby that was lost in that time. A minute was tried, in `standbyTime`. It stops this second log, but ordinary blackouts then needed operators in 3 of the 6 runs of `TestOnlyWholeDisksGoOnWithoutAnOrder`, whose standbys stop some seconds before. It was not kept. `TestAWriterThatHasLostSightOfItsStandbyDoesNotConsent` is expected to fail.
