@@ -54,3 +54,12 @@ Sixty were wiped while 72 gave false and slow answers, with profiles of 64 bytes
 
 Both were audited, and no answer was wrong. [Menders](bugs/bug-116-one-slow-mender-made-all-slow.md) made the difference in bytes. Voting now waits for processor time, of which a returning validator takes only a third of a core.
 The second run's worst waits came when one committee had 19 voters, so that the other of its lane carried both, and while most victims replayed.
+
+## On 960
+
+[One run](../results/fleet/README.md#a-state-of-40-gb) of e79af60b met only the target for audits. Three things stand in the way:
+
+- **Waits.** The p99 was over 2 s for most of the first minute, while about 715 validators voted. The seal's leader was replaced five times in 33 s, and there were two second tries. From 90 s on it was about 1.1 s.
+  That is [the fleet without spare votes](where-the-time-goes.md#what-stands-in-the-way) again, and no fault of the repair.
+- **Voting.** Half had restored after 56 s, but 95% only after 97 s, and the slowest then have the most to replay.
+- **Shares.** A victim took in about 2.5 MB a second, and needed 950 MB where one of 240 needed 560. So 240 validators do not show this target's miss.
