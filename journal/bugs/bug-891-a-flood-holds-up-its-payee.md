@@ -29,7 +29,7 @@ Bookmarks come each million entries, or one or two entries apart for each open h
 | The loop stops for | 30 to 93 ms | 13 to 16 ms |
 | Adding a block's changes, for each entry | Not measured | 0.09 µs for a transfer, and 0.09 to 0.12 for a hold |
 
-On real processes, with 1.6 million open holds and 15 million entries, three killed validators were back in 4.7 to 6.8 s before, and in 2.5 to 2.6 s now. That log was too short for the old worst case.
+On real processes, with 1.6 million open holds and 15 million entries, three killed validators were back in 4.7 to 6.8 s before, and in 2.3 to 2.6 s now, with a peak of 273 to 302 MiB where it was 350 to 362. That log was too short for the old worst case.
 
 | Not chosen | Why |
 |---|---|

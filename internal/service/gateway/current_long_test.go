@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,7 +18,10 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/history"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/view"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -231,4 +235,20 @@ func TestAnAcceptanceIsGivenBackBeforeItsPaymentLapses(t *testing.T) {
 	if report.Header.Get("Tidewater-Behind") != "true" && report.StatusCode != http.StatusServiceUnavailable || time.Now().After(hold.HoldUntil) {
 		t.Errorf("with %v left, the acceptance got %s %v %s", time.Until(hold.HoldUntil), report.Status, report.Header, status)
 	}
+}
+
+// Catching up asks about a made-up key. The caller has given none, so that one's age must never be its answer.
+func TestCatchingUpOutlastsAStallThatIsLongerThanTheHorizon(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		const horizon = 5 * time.Second
+		store, err := history.Open(t.TempDir(), history.Options{Genesis: n.Genesis, Horizon: horizon, Logger: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		t.Cleanup(func() { must(t, store.Close()) })
+		v := &view.View{Client: n.Client(0, client.Options{Horizon: horizon, Feed: store.Append, RawFeed: true}), History: store}
+		must(t, v.CatchUp(t.Context()))
+		resume := n.halt()
+		time.Sleep(time.Second)
+		time.AfterFunc(time.Minute, resume)
+		must(t, v.CatchUp(t.Context()))
+	})
 }

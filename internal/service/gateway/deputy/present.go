@@ -26,6 +26,8 @@ func (c *Clients) Present(ctx context.Context) (uint64, error) {
 		_, err := asked.Lookup(ctx, fresh)
 		switch at := asked.Progress(); {
 		case errors.Is(err, client.ErrClosed) && asked != c.own: // the deputy has been relieved
+		case errors.Is(err, client.ErrForgotten) && ctx.Err() == nil: // the seal has taken longer than a horizon
+			time.Sleep(pollEvery)
 		case err != nil && !errors.Is(err, client.ErrNotFound):
 			return 0, err
 		case at.State != client.Learning: // or it has begun again meanwhile, from an earlier position

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/call"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // A gateway is either current or says that it is not. It is current if the last sealed header in its history is recent
@@ -124,10 +125,22 @@ func (v *View) AwaitPeriod(ctx context.Context, end int64) error {
 }
 
 // CatchUp returns once the history has all that was logged before the call. That a key is not in the log is said only
-// after a seal that is younger than the question.
+// after a seal that is younger than the question. The key is dated by the log's clock, by which a horizon goes, and is made anew if it grows too old.
 func (v *View) CatchUp(ctx context.Context) error {
 	for {
-		if _, err := v.Client.Lookup(ctx, client.NewKey()); !errors.Is(err, client.ErrNotFound) {
+		key := client.NewKey()
+		if now, known := v.Client.LogTime(); known {
+			key = ledger.DatedKey(now, key)
+		}
+		_, err := v.Client.Lookup(ctx, key)
+		if errors.Is(err, client.ErrForgotten) {
+			select {
+			case <-time.After(pollEvery):
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		} else if !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
 		if at := v.Client.Progress(); at.State != client.Learning { // or it has begun again meanwhile, from an earlier position
