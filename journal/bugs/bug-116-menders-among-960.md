@@ -1,0 +1,32 @@
+# 116: among 960, menders still decode each volume about a dozen times (open)
+
+Date: 2027-01-10. Commit: e79af60b. Status: current.
+
+**Found by** a model that read the counters of one run of 960 validators with 40 GB, of which 240 were wiped among liars. It had [the longer wait for menders](bug-116-one-slow-mender-made-all-slow.md). None was `complete` when the load ended, after 330 s.
+
+| Seconds after the wipe | 106 | 166 | 226 | 286 | 346 |
+|---|---|---|---|---|---|
+| GB of shards that the 720 others had taken in, as menders | 61 | 163 | 277 | 389 | 511 |
+| GB that the 240 had taken in; their shares are about 120 | 37 | 85 | 136 | 185 | 247 |
+| Shares that the median one still lacked | 1,240 | 854 | 674 | 484 | 217 |
+
+**What the counters show.**
+
+- Copies from twins were quick. An early validator went from 1,694 missing shares to 417 in a minute. It needed four minutes for the rest, which is about the part that has no useful twin.
+- A volume has 21 MB here, and there were about 1,850. One decoding of each would take in 39 GB, so the others took in thirteen times that. False shards and readers' gatherings are some of it.
+- From 166 s on, the fleet took in a flat 2.7 GB/s, whatever was left to do. So the holders' budgets were the limit, as they had been among 240.
+- In the end the wiped decoded for themselves. That early one fetched 290 MB for 18 of its last shares.
+
+**The cause, which is inferred.** That run did not record requests to menders, or their refusals. A mender took in 2.6 MB/s, so one volume took it 8 s, and four at once took 32 s. An asker waits 16 s, and then goes on to the next.
+That is the same spiral as among 240, where a volume has a quarter of the bytes and the same wait was enough. A mender here also holds only four volumes, where it holds 16 there. It declines while all four are busy, and forgets one as soon as a fifth is wanted, while the askers were spread over the whole range.
+An audit's gatherings queue at the same holders, which would explain why it read 35,000 entries a second during the repair, and 340,000 after it.
+
+**Not tried.** The simulation was tuned and run with 240 keepers only, and that was the mistake. These remain, in the order of their likely gain:
+
+| Change | What it would cost |
+|---|---|
+| A mender says at once that it has taken the request, and is then awaited for as long as a volume of that size needs | A message. A liar can say so too, once for each asker |
+| A mender keeps decoded volumes on its disk | A few hundred megabytes for some minutes |
+| The wait grows with the volume, to a minute | Nothing new. But the last shares may then wait for three or four silent menders in a row |
+
+No test shows this yet. `BenchmarkCrowdedRepair240` with 32 committees, and its limits in bytes scaled to its shards, is the place to begin.
