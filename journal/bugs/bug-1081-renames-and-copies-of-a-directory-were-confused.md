@@ -20,5 +20,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 One that cannot ask takes a file of the last minute for unfinished. Until then, a payment that lacks a row stays `PDNG` and spends no identifier, and no hold is refused for want of the payee's row.
 `TestAGatewayThatStartsOnHalfADirectoryRejectsNoPaymentForIt` and `TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen` show that. It costs such a gateway a minute of `PDNG` for banks that are truly unlisted.
 
+A model that tested this wrote the file row by row with `>>`, so that nobody had it open in between, and got `AC01`s again. Any unproved file of the last 3 s is now unfinished, and a message that needs a row waits for that.
+`TestATextThatGrowsRowByRowIsUnfinishedUntilItHasSettled` shows it. A script that pauses for longer between rows passes for one that has ended.
+
 **What no fix can tell.** A copy that has died at the end of a row leaves just the file that an operator writes to take banks out, and a restart is the documented way to have that believed. So it is still taken as whole at a start.
 So is a stalled copy on another machine, and one of another user's that has stalled for over a minute. Comparing with the last run's directory would break that way of taking a bank out.

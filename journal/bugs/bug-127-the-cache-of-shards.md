@@ -34,3 +34,6 @@ Profiles of each minute showed two things that still gained: the filters, by 0.1
 and the heap of a gateway with a horizon gained as much. The soak now excuses nothing.
 
 Profiles of that hour showed 1.5 MiB of verdicts that had been reached ahead, on the way to 65,536 of them. They are now kept for about a minute: `TestATrickleOfReturnsKeepsFewVerdictsAhead`.
+
+**Open: an archive's heap.** A run of 22 minutes at 5057ecda failed on the live heap of a validator that keeps every block. It went from 17.1 to 19.9 MiB, where 19.8 would pass. Both gateways passed.
+Other tests shared its cores, and no profile was taken. In the hour, that heap had gone from 18.4 to 20.5 MiB, so it gains in both, and the cause is not known.

@@ -13,6 +13,7 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 that was watched by then. Timestamps give it for any other. So making a link again now counts too, and no file is kept open.
 
 **What is left.** A link into a folder that is new, made within a tick of its file, proves nothing: a copy that began behind the link and died at once looks just the same. The guide says to wait, or to link again.
+Nor does such a link once its file's mode has been changed, nor a hard link, which the watch cannot tell from a new file. The gateway logs each of those.
 Kubernetes' `..data` is still believed in a tie, unless a write is seen or under way. Its volumes are read-only, so only an imitation of one could be written there.
 
 **What else was weighed.** Believing every tie would pass such a dead copy. Watching each new folder as it appears needs a goroutine that races the copy.

@@ -58,7 +58,7 @@ func (w *Watched) Read() (text string, _ State, _ error) {
 	switch {
 	case whole || before.placed > 0 && text == w.placed && !mayBeWrittenElsewhere(info):
 		return text, Whole, nil
-	case !known && isFresh(info):
+	case isFresh(info, known):
 		return text, Unfinished, nil
 	}
 	return text, Unproved, nil
@@ -83,8 +83,14 @@ func (w *Watched) isAsBefore(links []string, target string, before order) bool {
 // Close ends the watch.
 func (w *Watched) Close() { w.folders.close() }
 
-// isFresh stands in for isBeingWritten, where the system does not tell. A copy that has stalled for longer passes for one that has ended.
-func isFresh(file fs.FileInfo) bool { return time.Since(file.ModTime()).Abs() < time.Minute }
+// Settling is how long a file must have been left alone, since a script may open it anew for each row.
+const Settling = 3 * time.Second
+
+// isFresh allows for longer if the system does not tell of writers. A copy that has stalled for longer still passes for one that has ended.
+func isFresh(file fs.FileInfo, writersKnown bool) bool {
+	age := time.Since(file.ModTime()).Abs()
+	return age < Settling || !writersKnown && age < time.Minute
+}
 
 // follow returns the links on a path, and the name that they lead to, which need not exist.
 func follow(path string) (links []string, target string) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -213,6 +214,7 @@ func TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen(t *testing.T) {
 		place(s, "half")
 		copying, err := os.OpenFile(s.path(), os.O_WRONLY, 0)
 		s.do(err)
+		s.do(os.Chtimes(s.path(), time.Time{}, time.Now().Add(-time.Hour)))
 		w := Watched{File: File{Path: s.path()}}
 		_, open, _ := w.Read()
 		s.do(copying.Close())
@@ -221,4 +223,23 @@ func TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen(t *testing.T) {
 			t.Errorf("%s, it is in state %d, and then %d", name, open, closed)
 		}
 	}
+}
+
+func TestATextThatGrowsRowByRowIsUnfinishedUntilItHasSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{t: t, top: t.TempDir(), look: func() {}}
+		w := Watched{File: File{Path: s.top + "/d"}}
+		defer w.Close()
+		for row := range 20 {
+			s.do(os.Chtimes(s.write(w.Path, strings.Repeat("row\n", row)), time.Time{}, time.Now()))
+			time.Sleep(rand.N(Settling))
+			if _, state, err := w.Read(); state != Unfinished {
+				t.Fatalf("after row %d it is in state %d: %v", row, state, err)
+			}
+		}
+		time.Sleep(time.Minute)
+		if _, state, err := w.Read(); state != Unproved {
+			t.Errorf("in the end it is in state %d: %v", state, err)
+		}
+	})
 }

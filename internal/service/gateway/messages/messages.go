@@ -176,7 +176,12 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	if err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	message, err := s.parse(ctx, who, data, now)
+	if err == nil && !in.OnlyLogged && s.awaitRows(ctx, message) {
+		now = now.Add(time.Since(began))
+		message, err = s.parse(ctx, who, data, now)
+	}
 	if message != nil && in.OnlyLogged {
 		message.OnlyAsk()
 	}

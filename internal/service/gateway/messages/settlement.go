@@ -33,6 +33,26 @@ func (s *Service) routed() *iso20022.Scheme {
 	return &scheme
 }
 
+// rowPatience outlasts the settling of a file that was whole when the gateway started.
+const rowPatience, rowsEvery = 8 * time.Second, 50 * time.Millisecond
+
+// awaitRows waits briefly for the directory to be finished, if a message needs that. It reports whether the message is to be read again.
+func (s *Service) awaitRows(ctx context.Context, m *iso20022.Message) bool {
+	if !slices.ContainsFunc(m.Transactions, func(t iso20022.Transaction) bool { return t.Unrouted }) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, rowPatience)
+	defer cancel()
+	for s.routes().Unfinished {
+		select {
+		case <-time.After(rowsEvery):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // Directory answers with the banks to which the gateway routes payments.
 func (s *Service) Directory(context.Context, *struct{}) (*call.Answer[api.Directory], error) {
 	d := api.Directory{Currency: s.scheme.Currency.Code, Digits: s.scheme.Currency.Digits, TimeLimit: s.scheme.TimeLimit.Milliseconds()}
