@@ -21,12 +21,18 @@ Date: 2027-01-10. Commit: e79af60b. Status: current.
 That is the same spiral as among 240, where a volume has a quarter of the bytes and the same wait was enough. A mender here also holds only four volumes, where it holds 16 there. It declines while all four are busy, and forgets one as soon as a fifth is wanted, while the askers were spread over the whole range.
 An audit's gatherings queue at the same holders, which would explain why it read 35,000 entries a second during the repair, and 340,000 after it.
 
-**Not tried.** The simulation was tuned and run with 240 keepers only, and that was the mistake. These remain, in the order of their likely gain:
+**The attempt.** The wait had been chosen with 240 simulated keepers only, and that was the mistake. The simulation then ran with 960, 120 volumes, and a quarter of the processor time for four times the bytes. Each figure is one seed. The real fleet took in over six shards for each lost one.
+
+| Liars | Shards for each lost one, with a wait of 16 s | Of 64 s | The slowest repair, with 16 s | With 64 s |
+|---|---|---|---|---|
+| False | 4.7 | 3.0 | 230 s | 226 s |
+| Silent | 3.3 | 1.9 | 324 s | 383 s |
+
+So a longer wait saves 40% of the bytes and no time, and is slower among silent liars. It was not taken without a run on many machines. These were not tried:
 
 | Change | What it would cost |
 |---|---|
 | A mender says at once that it has taken the request, and is then awaited for as long as a volume of that size needs | A message. A liar can say so too, once for each asker |
 | A mender keeps decoded volumes on its disk | A few hundred megabytes for some minutes |
-| The wait grows with the volume, to a minute | Nothing new. But the last shares may then wait for three or four silent menders in a row |
 
-No test shows this yet. `BenchmarkCrowdedRepair240` with 32 committees, and its limits in bytes scaled to its shards, is the place to begin.
+No test shows this, since one such simulation takes over a minute. It is `crowdedRepair` in package `shares`, with 32 committees, 0.00625 of a thread, and urgent repairs that begin within 30 s.
