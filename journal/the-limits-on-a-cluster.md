@@ -62,4 +62,4 @@ The second run's worst waits came when one committee had 19 voters, so that the 
 - **Waits.** The p99 was over 2 s for most of the first minute, while about 715 validators voted. The seal's leader was replaced five times in 33 s, and there were two second tries. From 90 s on it was about 1.1 s.
   That is [the fleet without spare votes](where-the-time-goes.md#what-stands-in-the-way) again, and no fault of the repair.
 - **Voting.** Half had restored after 56 s, but 95% only after 97 s, and the slowest then have the most to replay.
-- **Shares.** A victim took in about 2.5 MB a second, and needed 950 MB where one of 240 needed 560. So 240 validators do not show this target's miss.
+- **Shares.** A victim took in about 2.5 MB a second, and needed 950 MB where one of 240 needed 560. So 240 validators do not show this target's miss. [Menders](bugs/bug-116-menders-among-960.md) decoded each volume about a dozen times.
