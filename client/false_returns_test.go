@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -130,17 +131,27 @@ func TestFalseReturnsOfRecentPaymentsAreScreenedAsFastAsTheyCome(t *testing.T) {
 }
 
 func TestTwoCoresScreenAWholeQuotaOfFalseReturns(t *testing.T) {
-	const lasting = 20 * time.Millisecond
+	if took, rate := screenAQuota(t, ledger.LatestProtocol); took > floodLasts {
+		t.Errorf("the false returns of %v, at %d a second, took %v of simulated time", floodLasts, rate, took)
+	}
+}
+
+func TestTwoCoresScreenAWholeQuotaOfFalseReturnsUnderProtocol6(t *testing.T) {
+	took, rate := screenAQuota(t, ledger.Protocol6)
+	expected.Require(t, took <= floodLasts, "the false returns of %v, at %d a second, took %v of simulated time", floodLasts, rate, took)
+}
+
+const floodLasts = 20 * time.Millisecond
+
+// screenAQuota returns how long two cores take over a flood at the highest rate that a protocol's usual quota admits.
+func screenAQuota(t *testing.T, protocol ledger.Protocol) (took time.Duration, most int) {
 	params, entry := ledger.DefaultParams(32, 30, ledger.DefaultRound, time.Minute), testnet.Transfer(1, "0:1", "1:1", 1)
 	entry.Returns = 1
 	w, work := testnet.New(testnet.Shape{}).Writer(0, 1), int(ledger.DefaultQuota(params).BatchWork)*int(params.Wave)*int(time.Second/params.Round)
-	most := 0
 	for count := 1; count <= ledger.MaxEntries; count *= 2 {
-		most = max(most, count*work/w.Bundle(slices.Repeat([]ledger.Entry{entry}, count)...).WorkUnder(ledger.LatestProtocol))
+		most = max(most, count*work/w.Bundle(slices.Repeat([]ledger.Entry{entry}, count)...).WorkUnder(protocol))
 	}
-	if took := timeToScreen(t, time.Duration(most), lasting, func() History { return twoCores{busy: make(chan struct{}, 2)} }); took > lasting {
-		t.Errorf("the false returns of %v, at %d a second, took %v of simulated time", lasting, most, took)
-	}
+	return timeToScreen(t, time.Duration(most), floodLasts, func() History { return twoCores{busy: make(chan struct{}, 2)} }), most
 }
 
 func timeToScreen(t *testing.T, perSecond, lasting time.Duration, history func() History) (took time.Duration) {

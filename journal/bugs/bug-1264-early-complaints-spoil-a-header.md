@@ -11,5 +11,5 @@ Date: 2027-01-10. Commit: f5e8dba1. Status: current.
 **Fix.** They hold it back again. A committee's dead leader is therefore replaced no sooner than with 5151f1b8. [The journal](../a-slow-seal-slows-no-other.md#the-questions-for-60-machines) has the runs.
 
 **Test.** `TestAMemberLetsAPreparedSlotBeSealedBeforeItComplains`, which we had inverted. No simulation showed the harm.
-The cost shows in `TestALaneWhoseLeadersFreezeTakesItsWholeLoadUnderTheNext`: one run of four now misses its limit, which is listed as an expected failure.
+The cost shows in `TestALaneWhoseLeadersFreezeTakesItsWholeLoadUnderTheNext`: one run of four missed its limit. It has passed since later changes, none of which aimed at it.
 The scenario `left-views` now keeps its members complaining, since a moment's lost link no longer ends a view.

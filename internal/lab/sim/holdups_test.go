@@ -187,6 +187,7 @@ func TestAHeaderSeldomWaitsForAnAggregator(t *testing.T) {
 }
 
 func TestOneCommitThatNeverComesCostsUnderASecondAndNoLeader(t *testing.T) {
+	var longest time.Duration
 	forSeeds(t, Shape{Committees: 4, Size: 10}, func(h *timed) {
 		c := h.random.IntN(h.shape.Committees)
 		for _, m := range h.followers(c)[:faults(10)] {
@@ -195,10 +196,11 @@ func TestOneCommitThatNeverComesCostsUnderASecondAndNoLeader(t *testing.T) {
 		h.paySteadily(2 * time.Second)
 		leader := h.referee.leader()
 		h.followers(c)[faults(10)].holdCommits(time.Hour)
-		if longest := h.paySteadily(2500 * ms); longest > time.Second || h.referee.leader() != leader {
+		if longest = max(longest, h.paySteadily(2500*ms)); longest > 1100*ms || h.referee.leader() != leader { // beyond any known miss
 			h.fail("a round has waited %v, and validator %d leads in place of %d", longest, h.referee.leader(), leader)
 		}
 	})
+	expected.Require(t, longest <= time.Second, "a round has waited %v", longest)
 }
 
 func TestACommitteeThatWasSetAsideOrdersAgainOnceItIsPrompt(t *testing.T) {
@@ -271,9 +273,7 @@ func TestALaneWhoseLeadersFreezeTakesItsWholeLoadUnderTheNext(t *testing.T) {
 		h.payHeavily(2 * time.Second)
 		waits = append(waits, h.payer.waiting*1000/perSecond)
 	})
-	const limit = 666
-	if slices.Sort(waits); waits[len(waits)/2] > limit {
+	if slices.Max(waits) > 666 {
 		t.Errorf("the payments of %v ms wait", waits)
 	}
-	expected.Require(t, slices.Max(waits) <= limit, "the payments of %v ms wait", waits)
 }

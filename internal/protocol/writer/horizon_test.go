@@ -278,3 +278,20 @@ func TestAKeyIsForgottenOnlyOnceAnEarlierRunsBundlesAreVoid(t *testing.T) {
 		t.Errorf("it was %v, and then %d keys were logged", r.Status, len(logged))
 	}
 }
+
+// The retry is answered only after the Writer's first swap. A key that was committed must not go back to pending meanwhile.
+func TestARetryOfAForgottenKeyDoesNotMakeItPending(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	first, old := w.start(), payDated(w.now, 1)
+	first.commit(old)
+	w.stop(first)
+	w.run(Retention(time.Second) + 5*time.Second)
+
+	u := w.start(withHorizon(time.Second), feedFrom(Cursor{}), func(c *Config) { c.FeedMaySkip = true })
+	u.reach(Standby)
+	u.submit(old)
+	u.Lookup(u.request(), old.Key)
+	if reply := u.reply(u.requests); !errors.Is(reply.Err, ErrForgotten) {
+		t.Errorf("a lookup gave %+v and %v", reply.Result, reply.Err)
+	}
+}

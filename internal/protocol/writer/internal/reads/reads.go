@@ -158,7 +158,7 @@ func (rs *Reads) Lookup(request uint64, key ledger.Key) {
 		record, found := p.Keys.Find(key)
 		isPending := p.Pending.Has(key)
 		switch {
-		case found && record.Forgotten() && !isPending:
+		case found && record.Forgotten() && (!isPending || p.Pending.HasSentNothing()): // a retry only waits to be told so
 			return env.Reply{Err: env.ErrForgotten}, true
 		case found && !record.Forgotten():
 			return env.Reply{Result: record.Result(record.Contents), Entry: record.Entry(rs.env.Config.Processor)}, true
