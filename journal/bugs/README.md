@@ -549,3 +549,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1304: a request for a shard waited behind its asker's request for a block](bug-1304-a-shard-waited-behind-a-block.md)
 - [1323: a sound call got 410, because a key that the gateway had made up was too old](bug-1323-a-made-up-key-was-too-old.md)
 - [1269: a key that was committed went back to pending](bug-1269-a-forgotten-key-went-back-to-pending.md)
+- [1440: `pay` withheld a paid row that its gateway could not read](bug-1440-pay-took-a-doubt-for-unpaid.md)

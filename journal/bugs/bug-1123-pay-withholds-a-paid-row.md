@@ -13,10 +13,14 @@ So `withheld` says that the row is not paid, and a later `posted` in the results
 
 **Also considered.** A digest of all identifiers in the results would tell such rows apart. It needs a tenth column, which programs that read the results may refuse, and the results of 5151f1b8 lack it.
 
-**What remains.** A later row that looks the same is withheld until it has a new `EndToEndId`, or the old results are moved. A token that may not read cannot ask about a CSV's keys.
+**Second fix.** A later file's row that only looked the same was still withheld. The digest now goes in a file beside the results, under the rejection's position, which no other entry ever has.
+So that file need not follow the results when they are renamed. A line that is missing or damaged only brings the old rule back. `TestOnlyTheVeryRowThatWasTurnedDownIsWithheld` failed without it.
+Putting the digest in the empty `key` cell was weighed, but a program could look it up as a key, and conclude that the row was never logged.
+
+**What remains.** That old rule, for results of 5151f1b8, and for a conflict or a gateway's own rejection, which have no position. A token that may not read cannot ask about a CSV's keys.
 
 **Test.** `TestNoRowThatTheLogHasIsWithheld` failed without the fix.
 
 **Cost.** After an order, one look-up for each row of a CSV that was turned down, 64 at a time, or one request for each 1,000 rows of a pain.001.
 
-**Expected to fail.** `TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown` shows a later file's row that is withheld.
+**Expected to fail.** `TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown` shows a later file's row that is withheld for results of 5151f1b8.

@@ -39,6 +39,11 @@ func askOnlyLogged(ctx context.Context, c *api.Caller, wait time.Duration, whole
 			} else if err := (message{asked, part, onlyLogged}).send(ctx, c, min(askFor, wait)); err != nil {
 				return err
 			}
+			for _, row := range rows[len(logged):] {
+				if row < start+count && asked[row-start].inDoubt {
+					return fmt.Errorf("transaction %d may have been paid; ask a gateway that can tell, or take it out of the file and look it up", row+1)
+				}
+			}
 			return checkCurrent(ctx, c)
 		})
 		if api.IsTooLarge(err) && count > 1 {
@@ -90,7 +95,7 @@ func ResumeInitiation(ctx context.Context, c *api.Caller, wait time.Duration, te
 	var first *Row
 	for i := 0; i < len(f.Rows) && !found.full(); i++ {
 		t, r := &whole.Transactions[i], &f.Rows[i]
-		*r = Row{Line: i + 1, Key: t.Entry.Key, keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
+		*r = Row{Line: i + 1, Key: t.CommonKey(), keyless: t.Derived, From: t.Entry.From, To: t.Entry.To, Amount: t.Entry.Amount, Reference: t.EndToEnd}
 		r.fromRouted, r.toRouted = t.FromRouted, t.ToRouted
 		if r.held = t.Entry.HoldUntil != 0; r.held {
 			f.timeLimit = cmp.Or(time.Duration(directory.TimeLimit)*time.Millisecond, ledger.DefaultTimeLimit)
@@ -170,7 +175,7 @@ func (m message) send(ctx context.Context, c *api.Caller, wait time.Duration) er
 		default:
 			r.Status = api.Pending
 		}
-		r.Position = s.Position
+		r.Position, r.inDoubt = s.Position, r.Status == api.Pending && s.Position == 0 && s.Reason != ""
 	}
 	return nil
 }

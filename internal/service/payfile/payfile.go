@@ -21,7 +21,7 @@ import (
 type Row struct {
 	Line      int // in a pain.001, its place among the transactions
 	Key       ledger.Key
-	keyless   bool // only the gateway can derive its key
+	keyless   bool // only the gateway can derive its key, from the identity that Key then has
 	From, To  ledger.Account
 	Amount    int64
 	Reference string
@@ -29,6 +29,7 @@ type Row struct {
 	fromRouted, toRouted bool
 	held                 bool // until its payee answers
 	unroutable           bool // by today's directory, so its accounts are not known
+	inDoubt              bool // the gateway cannot tell whether the log has it
 
 	Status   api.Status // empty until it may have been submitted
 	Position uint64

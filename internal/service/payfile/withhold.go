@@ -31,11 +31,12 @@ func turnedDown(status api.Status, outcome string) bool {
 }
 
 // rowName is what a refusal is recorded under. That is a row's key, unless it has none or the key names another payment. Rows that have
-// no key may be alike in all else, and are then told apart by their order.
+// no key go by their identity, if that was saved. Otherwise they may be alike in all else, and are then told apart by their order.
 type rowName struct {
-	key     string
-	payment uint64
-	nth     int
+	key      string
+	identity ledger.Key
+	payment  uint64
+	nth      int
 }
 
 // namer names the records of one file in turn.
@@ -56,9 +57,12 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 		return nil
 	}
 	names, err := resultFiles(f.Earlier)
-	refusals := map[rowName]record{}
+	refusals, whose := map[rowName]record{}, identities{}
+	for _, name := range f.Earlier {
+		_, _ = whose.read(name) // or only more is withheld
+	}
 	for _, name := range names {
-		err = cmp.Or(err, readRefusals(name, position, refusals))
+		err = cmp.Or(err, readRefusals(name, position, whose, refusals))
 	}
 	if err != nil {
 		return fmt.Errorf("the log has been restarted, so earlier results must be read before anything is submitted: %w", err)
@@ -71,8 +75,10 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 
 	_ = readRecords(bytes.NewReader(f.Results()), func(r record) { // memory cannot fail
 		byKey, byPayment := rows.names(&r)
-		if refusal := cmp.Or(refusals[byKey], refusals[byPayment]); i >= 0 && refusal.status != "" && !f.Rows[i].Final() {
-			doubted, why = append(doubted, i), append(why, refusal)
+		if i >= 0 && !f.Rows[i].Final() {
+			if refusal := cmp.Or(refusals[rowName{identity: f.Rows[i].Key}], refusals[byKey], refusals[byPayment]); refusal.status != "" {
+				doubted, why = append(doubted, i), append(why, refusal)
+			}
 		}
 		i++
 	})
@@ -143,7 +149,7 @@ func resultFiles(names []string) (files []string, _ error) {
 }
 
 // readRefusals notes a file's refusals from before the order that a position follows. One without a position may be from any time.
-func readRefusals(name string, now uint64, refusals map[rowName]record) error {
+func readRefusals(name string, now uint64, whose identities, refusals map[rowName]record) error {
 	file, err := os.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -161,7 +167,13 @@ func readRefusals(name string, now uint64, refusals map[rowName]record) error {
 		if r.status == api.Conflict || r.outcome == string(api.Conflict) {
 			name = byPayment
 		}
-		if turnedDown(r.status, r.outcome) && r.position/ledger.PositionStep < now/ledger.PositionStep {
+		switch {
+		case !turnedDown(r.status, r.outcome) || r.position/ledger.PositionStep >= now/ledger.PositionStep:
+		case r.key == "" && len(whose[r.position]) > 0:
+			for _, identity := range whose[r.position] {
+				refusals[rowName{identity: identity}] = r
+			}
+		default:
 			refusals[name] = r
 		}
 	})

@@ -33,6 +33,7 @@ type forgetful struct {
 	told     map[int]bool // that it was turned down
 	learnt   time.Time    // until when it finds no row of a pain.001
 	run      int          // from the third on, it would pay every row
+	unread   bool         // it cannot read the entries of a pain.001's rows
 }
 
 var rowNumber = regexp.MustCompile(`(?:"key":"|Salary )(\d+)`)
@@ -106,6 +107,9 @@ func (g *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 			"pending": "<TxSts>PDNG</TxSts>", "committedposted": "<TxSts>ACSC</TxSts>",
 			"conflict": fmt.Sprintf(refusal, "AM05"), "committedinsufficient_funds": fmt.Sprintf(refusal, "AM04"),
 		}[string(result.Status)+result.Outcome]
+		if logged && g.unread {
+			status, result.Position = "<TxSts>PDNG</TxSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn></StsRsnInf>", 0
+		}
 		fmt.Fprintf(&report, "<TxInfAndSts>%s<ClrSysRef>%d</ClrSysRef></TxInfAndSts>", status, result.Position)
 	}
 	if r.URL.Path == "/v1/transfers" {
@@ -177,6 +181,18 @@ func TestNoRowThatTheLogHasIsWithheld(t *testing.T) {
 	}
 }
 
+func TestNoRowThatMayBeLoggedIsWithheld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, g, err := afterAnOrder(t, routedPayroll, func(g *forgetful, _ *payfile.File, results string) string {
+			g.log[1], g.unread = api.Result{Status: api.Committed, Position: 7, Outcome: "posted"}, true
+			return results
+		})
+		if row := file.Rows[1]; err == nil || !strings.Contains(err.Error(), "transaction 2 may have been paid") || row.Final() || len(g.log) > 1 {
+			t.Errorf("the row is %+v, and the log has %v: %v", row, g.log, err)
+		}
+	})
+}
+
 func TestNoEditHidesThatARowWasTurnedDown(t *testing.T) {
 	for _, edit := range [][2]string{
 		{"", ""}, {",", ";"}, {"insufficient_funds,", "insufficient_funds,paid by hand,"}, {"1,posted,", "1,posted,checked,"},
@@ -202,7 +218,7 @@ func TestARowThatWasTurnedDownIsNotPaidOnceTheResultsAreGone(t *testing.T) {
 	expected.Require(t, !paid, "the row ends as %s %s, and the run with the error %v", file.Rows[1].Status, file.Rows[1].Outcome, err)
 }
 
-// A later pain.001 has the accounts, amounts and EndToEndIds of the one that was turned down, under another MsgId.
+// A later pain.001 has the accounts, amounts and EndToEndIds of the one that was turned down, under another MsgId. The results are all that 5151f1b8 saved.
 func TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		month := 0

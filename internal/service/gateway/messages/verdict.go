@@ -106,6 +106,8 @@ func decide(t *iso20022.Transaction, f *facts) verdict {
 	case f.lookAlike != 0:
 		return verdict{status: iso20022.Undecided(fmt.Sprintf("a transaction with these accounts, this amount and this reference is logged just after "+
 			"position %d, under a memo key that this gateway lacks, so it cannot tell whether this one is logged too. ", f.lookAlike), giveFormerKey)}
+	case f.onlyAsked && (!f.lookedUp || f.underWay):
+		return verdict{status: mayBeLogged()}
 	case t.Unrouted:
 		return verdict{status: iso20022.Undecided("The gateway's directory has no row for one of its banks, and may still be being written.", "Send the same again shortly.")}
 	case f.onlyAsked && (t.Fault != nil || f.fenced):
@@ -124,9 +126,16 @@ func decide(t *iso20022.Transaction, f *facts) verdict {
 	return verdict{action: submitItself}
 }
 
+// mayBeLogged has a reason, since whoever only asks takes a pending status without one to say that the log lacks the transaction.
+func mayBeLogged() iso20022.Status {
+	return iso20022.Undecided("It may be logged, and the gateway cannot find that out now.", "Ask again, or ask another gateway.")
+}
+
 func decideTaken(t *iso20022.Transaction, f *facts) verdict {
 	h := f.holder
-	if h == nil {
+	if h == nil && f.onlyAsked {
+		return verdict{status: mayBeLogged()}
+	} else if h == nil {
 		return verdict{}
 	}
 	rejection := rejectionIn(&h.Entry)

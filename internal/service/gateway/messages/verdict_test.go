@@ -225,9 +225,9 @@ func TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait(t *testing.T) {
 		f    facts
 		want string
 	}{
-		"a sound one is asked about":   {sound, facts{onlyAsked: true}, "PDNG  false"},
-		"a faulty one is asked about":  {faulty, facts{onlyAsked: true}, "PDNG  false"},
-		"a fenced one is asked about":  {sound, facts{onlyAsked: true, fenced: true}, "PDNG  false"},
+		"a sound one is asked about":   {sound, facts{onlyAsked: true, lookedUp: true}, "PDNG  false"},
+		"a faulty one is asked about":  {faulty, facts{onlyAsked: true, lookedUp: true}, "PDNG  false"},
+		"a fenced one is asked about":  {sound, facts{onlyAsked: true, lookedUp: true, fenced: true}, "PDNG  false"},
 		"an old rejection is":          {sound, facts{onlyAsked: true, rejectedBefore: "AC01"}, "RJCT AC01 false"},
 		"another was rejected since":   {sound, facts{rejectedBefore: "AC01", taken: client.Result{Position: 7}, holder: inDollars}, "RJCT AC01 true"},
 		"its payment is not there yet": {sound, facts{waits: waits}, "PDNG AG09 false"},
@@ -236,6 +236,25 @@ func TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait(t *testing.T) {
 	} {
 		if v := decide(c.t, &c.f); v.action != nothing || said(c.t, v.status) != c.want {
 			t.Errorf("%s: the action is %d, and the status %s", name, v.action, said(c.t, v.status))
+		}
+	}
+}
+
+// The command pay takes a pending status without a reason or a position to say that a row is not paid.
+func TestWhoeverOnlyAsksIsToldWhetherTheLogMayHaveATransaction(t *testing.T) {
+	for _, r := range readings(t) {
+		for bits := range 1 << 5 {
+			has := func(bit int) bool { return bits>>bit&1 != 0 }
+			f := facts{onlyAsked: true, lookedUp: has(0), underWay: has(1), lookAlike: uint64(bits >> 2 & 1)}
+			if has(3) {
+				f.taken.Position = 7
+			}
+			if has(3) && has(4) {
+				f.holder = &holder{likeness: unreadable, Logged: ledger.Logged{Entry: r.t.Entry, Position: 7, Outcome: ledger.Posted}}
+			}
+			if told := said(r.t, decide(r.t, &f).status); (told == "PDNG  false") != (f.lookedUp && !f.isInLog()) {
+				t.Errorf("%s gets %s, with %+v", r.name, told, f)
+			}
 		}
 	}
 }

@@ -1,0 +1,57 @@
+package payfile_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Every month's pain.001 looks the same in the results. Some are paid before an order, which gives all of that up, and then each is paid twice.
+func TestOnlyTheVeryRowThatWasTurnedDownIsWithheld(t *testing.T) {
+	const rows, months = 8, 5
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random, results := rand.New(rand.NewPCG(seed, 1123)), filepath.Join(t.TempDir(), "paid.csv")
+			var turnedDown [months][rows]bool
+			for month := range 1 + random.IntN(months-1) {
+				file := routedPayrollNamed(t, rows, fmt.Sprint("M", month))
+				for i := range file.Rows {
+					r := &file.Rows[i]
+					r.Status, r.Position, r.Outcome = api.Committed, uint64(1+month*rows+i), "posted"
+					if turnedDown[month][i] = random.IntN(3) == 0; turnedDown[month][i] {
+						r.Status, r.Outcome = "rejected", "AM04"
+					}
+				}
+				_, err := file.Save(results)
+				must(t, err)
+			}
+			damaged := seed%4 == 3
+			if text, _ := os.ReadFile(results + ".ids"); damaged && len(text) > 0 {
+				text[random.IntN(len(text))] ^= 1
+				must(t, os.WriteFile(results+".ids", text, 0o600))
+			}
+			for _, month := range append(random.Perm(months), random.Perm(months)...) {
+				g := &forgetful{Rand: random, t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: 2 * ledger.PositionStep}
+				file := routedPayrollNamed(t, rows, fmt.Sprint("M", month))
+				file.Earlier = []string{results}
+				must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute))
+				for i, row := range file.Rows {
+					if was := turnedDown[month][i]; was && row.Status != payfile.Withheld || !was && !damaged && !row.Posted() {
+						t.Fatalf("seed %d: row %d of month %d is %s; turned down before: %t", seed, i, month, row.Status, was)
+					}
+				}
+				_, err := file.Save(results)
+				must(t, err)
+			}
+		})
+	}
+}
