@@ -550,3 +550,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1323: a sound call got 410, because a key that the gateway had made up was too old](bug-1323-a-made-up-key-was-too-old.md)
 - [1269: a key that was committed went back to pending](bug-1269-a-forgotten-key-went-back-to-pending.md)
 - [1440: `pay` withheld a paid row that its gateway could not read](bug-1440-pay-took-a-doubt-for-unpaid.md)
+- [1470: a link kept the buffers of connections that had ended](bug-1470-ended-connections-were-kept.md)
+- [1471: small answers kept the buffer of the largest](bug-1471-small-frames-kept-a-large-buffer.md)
+- [1472: the indexes of old segments stayed in memory](bug-1472-unused-indexes-stayed-in-memory.md)

@@ -35,5 +35,14 @@ and the heap of a gateway with a horizon gained as much. The soak now excuses no
 
 Profiles of that hour showed 1.5 MiB of verdicts that had been reached ahead, on the way to 65,536 of them. They are now kept for about a minute: `TestATrickleOfReturnsKeepsFewVerdictsAhead`.
 
-**Open: an archive's heap.** A run of 22 minutes at 5057ecda failed on the live heap of a validator that keeps every block. It went from 17.1 to 19.9 MiB, where 19.8 would pass. Both gateways passed.
-Other tests shared its cores, and no profile was taken. In the hour, that heap had gone from 18.4 to 20.5 MiB, so it gains in both, and the cause is not known.
+**An archive's heap.** A run of 22 minutes at 5057ecda failed on the live heap of a validator that keeps every block. It went from 17.1 to 19.9 MiB, where 19.8 would pass. Both gateways passed.
+Other tests shared its cores, and no profile was taken. In the hour, that heap had gone from 18.4 to 20.5 MiB, so it gained in both.
+
+Profiles of each half minute, in eleven minutes with the hour's seed, then showed these gains in that heap:
+
+| What | Gain | Verdict |
+|---|---|---|
+| Sockets' buffers | 2 MiB | Connections that had ended kept them: [1470](bug-1470-ended-connections-were-kept.md). That was also the gateway's unexplained pool |
+| The buffer of bulk frames | 2.4 MiB, in one step | [1471](bug-1471-small-frames-kept-a-large-buffer.md) |
+| Segments' indexes | 1.7 MiB an hour, on archives only | [1472](bug-1472-unused-indexes-stayed-in-memory.md) |
+| [Tables for frequent keys](../tables-for-frequent-keys.md) | 2.7 MiB after the second minute | Each of the network's thirteen keys earns a wide one in time. Unchanged |

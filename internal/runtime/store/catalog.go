@@ -18,6 +18,8 @@ import (
 const (
 	cachedIndexes = 16 // of finished segments
 	cachedBlocks  = 4  // the newest, which most readers want
+	// indexKept is how long a finished segment's index stays in memory after its last use.
+	indexKept = time.Minute
 )
 
 // catalog finds blocks. It keeps about 200 bytes for each segment, and reads the rest when asked.
@@ -39,8 +41,8 @@ type catalog struct {
 	last     uint64     // the highest segment number
 	height   uint64
 	segments []*segment
-	runs     []run // ascending and disjoint
-	cached   []*segment
+	runs     []run      // ascending and disjoint
+	cached   []*segment // whose indexes are in memory, in the order of their last use
 	quiet    []*segment // finished, and waiting to be packed
 	recent   [cachedBlocks]*proof.Block
 	damaged  time.Time  // when a block last became a hole
@@ -221,6 +223,7 @@ func (c *catalog) add(g *segment, entries ...entry) {
 		g.summary.add(e)
 		c.place(catchup.Span{First: e.height, Last: e.height}, g)
 	}
+	c.trimCache()
 }
 
 func (c *catalog) remember(b *proof.Block) {
@@ -249,11 +252,17 @@ func (c *catalog) finish(g *segment) error {
 }
 
 func (c *catalog) cache(g *segment, entries []entry) {
-	if g.entries = entries; !slices.Contains(c.cached, g) {
-		c.cached = append(c.cached, g)
-	}
-	if len(c.cached) > cachedIndexes {
-		c.cached[0].entries, c.cached = nil, c.cached[1:]
+	g.entries = entries
+	c.cached = append(slices.DeleteFunc(c.cached, func(other *segment) bool { return other == g }), g)
+	g.used = time.Now()
+	c.trimCache()
+}
+
+// trimCache lets go of the indexes that are too many, or have not been used lately.
+func (c *catalog) trimCache() {
+	for len(c.cached) > cachedIndexes || len(c.cached) > 0 && time.Since(c.cached[0].used) > indexKept {
+		c.cached[0].entries = nil
+		c.cached = slices.Delete(c.cached, 0, 1)
 	}
 }
 
@@ -313,6 +322,9 @@ func (c *catalog) hideHistory(first uint64) {
 func (c *catalog) index(g *segment) ([]entry, error) {
 	c.mu.Lock()
 	entries, indexed := g.entries, g.indexed
+	if slices.Contains(c.cached, g) {
+		c.cache(g, entries)
+	}
 	c.mu.Unlock()
 	if entries != nil || !indexed {
 		return entries, nil
