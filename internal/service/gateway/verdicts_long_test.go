@@ -232,6 +232,46 @@ func TestARejectionHoldsForEachOfItsIdentifiers(t *testing.T) {
 	})
 }
 
+// Payments draw their identifiers from a few, and some have one or both spoilt. A report quotes whichever is sound.
+func TestAMalformedIdentifierLeavesTheOtherOneVerdict(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		b, random := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}, rand.New(rand.NewPCG(2, 0))
+		var uetrs []string
+		paid, rejected, seen := map[string]bool{}, map[string]bool{}, map[string]bool{}
+		for i := range 120 {
+			uetrs = append(uetrs, uuid.NewString())
+			uetr, txID := uetrs[i-random.IntN(min(i, 1)+1)], fmt.Sprint("T", i-random.IntN(2))
+			var sound []string
+			spoil := func(id, spoilt string) string {
+				if random.IntN(3) == 0 {
+					return spoilt
+				}
+				sound = append(sound, id)
+				return id
+			}
+			ids := tag("TxId", spoil(txID, txID+strings.Repeat("x", 35))) + tag("UETR", spoil(uetr, "z"+uetr[1:]))
+			report, _ := b.exchange(t, b.payer, messages+"?wait=3s", []byte(pacs008(credit(i, ids, "1", ""))))
+			status := report.statuses()
+			if status == "PDNG" && report.position() != 0 {
+				resolve(t, b.payee, answerTo(report.position(), report.position(), api.Accept))
+				status = "ACSC"
+			}
+			seen[fmt.Sprint(len(sound), " ", status)] = true
+			for _, id := range sound {
+				if status == "ACSC" {
+					want(t, "whether a rejected identifier is paid", rejected[id], false)
+					paid[id] = true
+				} else if rejected[id] = true; paid[id] {
+					want(t, "another payment under a paid identifier", status, "RJCT AM05")
+				}
+			}
+		}
+		for _, kind := range []string{"0 RJCT FF01", "1 RJCT FF01", "1 RJCT AM05", "2 RJCT FF01", "2 ACSC"} {
+			want(t, "whether any had "+kind, seen[kind], true)
+		}
+	})
+}
+
 func TestAReturnGetsOnlyItsOwnStatus(t *testing.T) {
 	simulate(t, dinars, func(t *testing.T, n simulated) {
 		b := &banks{payer: n.plain(t, 0), payee: n.plain(t, 1)}
