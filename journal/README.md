@@ -250,6 +250,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Five replaced checks, and the late fixes of revocations and commas](testing-the-late-fixes.md): requests that came together took a new key's room, and one check asks less of `/status`.
 - [The promises of protocol 6, checked under faults](checking-protocol-6.md): no payment was lost, but repeats filled the list of revocations, and a gateway takes more memory than was promised.
 - [Cut epochs, replays, the backlog and the floor, as a tester met them](testing-cuts-and-replays.md): no wrong answer, and four tests that were missing.
+- [Nineteen contradictions in the manual](nineteen-contradictions.md): twelve were the documents' fault and seven the product's, of which one was a new bug.
 
 ## Superseded, and history
 

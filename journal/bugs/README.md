@@ -553,3 +553,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1470: a link kept the buffers of connections that had ended](bug-1470-ended-connections-were-kept.md)
 - [1471: small answers kept the buffer of the largest](bug-1471-small-frames-kept-a-large-buffer.md)
 - [1472: the indexes of old segments stayed in memory](bug-1472-unused-indexes-stayed-in-memory.md)
+- [1490: a UETR that got RJCT beside a malformed TxId was paid later](bug-1490-a-malformed-identifier-left-the-other-free.md)
+- [1491: a gateway that is learning takes over 2 s to say what it cannot do (open)](bug-1491-a-learning-gateway-is-slow-to-say-so.md)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -66,6 +67,30 @@ func TestAGatewaySaysWithinTwoSecondsWhatItCannotDo(t *testing.T) {
 				time.AfterFunc(5*time.Second, mend)
 				want(t, "a caller that waits is paid", pay(t, g.Caller, transfer(2, "0:1", "1:1", 1))[0].Posted(), true)
 				within(t, 2*time.Second, "its recovery", func() { awaitPath(t, g.Caller, "/readyz") })
+			})
+		})
+	}
+}
+
+// Its /readyz fails anyway, so what counts is how soon a caller that waits is sent on. An undated key waits for all of the log.
+func TestAGatewayThatIsLearningSaysWithinTwoSecondsWhatItCannotDo(t *testing.T) {
+	t.Parallel()
+	for name, begin := range faults {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "", func(t *testing.T, n simulated) {
+				pay(t, n.plain(t, 0), transfer(1, "0:1", "1:1", 1))
+				g := n.Gateway(0, gateway.Config{})
+				mend := begin(g)
+				awaitPath(t, g.Caller, "/healthz")
+				asked := time.Now()
+				_, text := send(t, g.Caller, "POST", "/v1/transfers?wait=30s", strings.NewReader(`{"transfers":[{"key":"2","from":"0:1","to":"1:1","amount":"1"}]}`))
+				expected.Require(t, time.Since(asked) <= 2*time.Second, "a transfer got %s after %v", strings.TrimSpace(string(text)), time.Since(asked))
+				if time.Since(asked) > 8*time.Second {
+					t.Error("that is worse than the known miss")
+				}
+				refused(t, g.Caller, "GET", "/readyz", nil, api.Learning, "")
+				mend()
+				want(t, "it is paid afterwards", pay(t, g.Caller, transfer(2, "0:1", "1:1", 1))[0].Posted(), true)
 			})
 		})
 	}
