@@ -52,7 +52,7 @@ Each row has its own load, which the other changes hardly touch. All ran on five
   We think, but have not shown, that its callers wait out `Retry-After` while the log runs dry, and then come back with a backlog that is late again. Counting only unsent entries against the room while late may mend it.
   With the validators' half in place, and all on four cores, it carried 89, 82, 86 and 96%, against a target of 95%. Heights took 1.2 to 1.5 s, and a core was idle. Its metrics showed two bounds:
   - Most of the time `--max-pending` was full. Even an idle processor waited 3.5 to 5.7 s, and 524,288 entries carry 100,000 a second only up to 5.2 s. The gateway then took 600 to 670 MiB, so the default stays.
-  - A few entries waited over 10 s, and what was pending then fell to 137,000. `TestStragglersDoNotLetASlowLogRunDry` shows that, and is expected to fail.
+  - A few entries waited over 10 s, and what was pending then fell to 137,000. `TestStragglersDoNotLetASlowLogRunDry` shows that. It was expected to fail, and [now passes](a-gateway-in-400-mb.md).
 
   A patch, which [has since been taken](a-gateway-in-400-mb.md), lets the room while late be what the log has answered in two transits. It passes that test, but on real processes carried 86, 87 and 75%, and 98 and 108% in two shorter runs, with up to 690 MiB.
   That shows no gain, so it was taken out again. Runs beside a compiler carried 49% without it, and 87 and 45% with it.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Commit: ec6e8769. Status: current.
 
-A model that wrote none of the product listed what the brief and the manual promise, recorded clients' calls under load and faults, and judged them.
+A model that wrote none of the product listed what the requirements and the manual promise, recorded clients' calls under load and faults, and judged them.
 The list is [the black-box check's](../test/black-box/PROMISES.md). It gained 17 rows and 11 scenarios for what is new since 537f0ad. **No run lost a payment, or gave a wrong balance or verdict.**
 
 ## What broke
@@ -35,7 +35,7 @@ Our first test of the seal leader's wait was empty, since no committee of under 
 | Checkpoints' files that are cut short (R6) | `cut-checkpoints` | 29,018 |
 | Committees that lack one or two votes (E4) | `near-quorum`, 3 × 22 | 20,702 |
 | Several faults at once, instant payments, tokens, the roster, audits and lost leaders | `mixed`, `leader`, `iso-crash`, `tokens`, `roster`, `auditing`, `audit-fork`, with seed 7108 | |
-| The brief's five promises, by a second judge | `test/check -short -seed 7106`: 38 rules held, and 3 were not tried | 183,729 |
+| The five core promises, by a second judge | `test/check -short -seed 7106`: 38 rules held, and 3 were not tried | 183,729 |
 
 All but `order` and `audit-fork` also judge every answer against the audited log. Five falsified records showed that the judge's new rules can fail.
 Earlier, 27 older scenarios ran on bf1c4279 with seed 7102, and 21 on 10592b6a with seed 7105. They cover lost power, coded history, liars, clocks, links and keys. Only what is above broke.

@@ -3,7 +3,7 @@
 Date: 2027-01-08. Commit: f4d771b. Status: current.
 
 **The question, which takes many machines.** Can a quarter of the validators lose their disks and repair a coded state of 40 GB, among sources that lie and crawl, while the log takes 200,000 transfers a second?
-Eleven copies of that state are 420 GB, which one machine here cannot hold. The machine time that was left allowed 120 validators, and not 960.
+Eleven copies of that state are 420 GB, which one of our machines cannot hold. The run had 120 validators, and not 960.
 
 **The answer** was right and [too slow](past-runs.md#before-credit). We chose machines of one core for their disks. That was a mistake for the waits: a fifth of each core went to the machine's own work.
 

@@ -22,7 +22,7 @@ Giving them every fourth seed was wrong: `races` picks its liar by the same rema
 | Test | Diagnosis | Outcome |
 |---|---|---|
 | `TestWhatIsSoundAndUnknownStopsAStartThatChangesNothing` | A waypoint of a later format did not stop a start, which went on to write in the folder. Folders of protocol 3 have no waypoint. Nothing was lost, since a scan stands in for it | The survey reads the waypoint |
-| `TestAStandInDoesNotShieldACensor`, with the frugal sender | The censor led for 59 rounds, against a limit of 56. Of 30 seeds, 3 miss the limit under protocol 3 and 4 under protocol 6, with medians of 28 and 29 rounds and a worst of 88. So the one seed had passed by luck | Not mended. It is an expected failure, and fails beyond 112 rounds |
+| `TestAStandInDoesNotShieldACensor`, with the frugal sender | The censor led for 59 rounds, against a limit of 56. Of 30 seeds, 3 miss the limit under protocol 3 and 4 under protocol 6, with medians of 28 and 29 rounds and a worst of 88. So the one seed had passed by luck | Not mended then, and listed as an expected failure. It has [since been mended](bugs/bug-124-a-stand-in-shielded-a-censor.md) |
 
 A member counts a bundle against its leader only once that has had five or six rounds to propose it. If the lane's other committee orders each alarmed bundle sooner, nothing is ever counted.
 Meanwhile the victim's other bundles wait, up to 7 s in these runs, because that sender books them with the censor again and again. The library avoids a leader that loses bundles; how it fares here was not measured.

@@ -9,7 +9,7 @@ One machine has no distance, no tail of slow hosts, and too few validators for a
 
 1. For a healthy transfer, and after a freeze and a thaw: how long does each stage take at the median machine, the ninth decile and the last?
 2. Do machines compute, send, sync or wait meanwhile, and why are the last ones last?
-3. Is the slow thaw this round's doing, or the hosts'?
+3. Is the slow thaw the doing of the changes since 537f0ad, or the hosts'?
 
 960 validators ran on 240 two-core virtual machines in four regions, with 150 million accounts and 200,000 transfers a second, as in [the results](../results/fleet/README.md).
 The runs of this entry used one set of machines, had a trace compiled in, and were not audited. No answer was wrong or missing. `scripts/record.py` and `scripts/stages.py` made the tables.

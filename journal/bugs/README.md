@@ -267,7 +267,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [H4d: a gateway took on a backlog that a slow log needed minutes for](bug-h4d-a-backlog-of-minutes.md): while the backlog is late, less of it is allowed.
 - [H5: a change of roster stranded a gateway](bug-h5-stranded-gateway.md): it saves the roster, and takes hints of whom to dial.
 - [H5a: a thief's fleet kept a client dialling it](bug-h5a-thiefs-hint.md): a hint that has not helped gives way to none.
-- [H5d: some damage to a disk needs an operator (partly open)](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A file that cannot be read is kept and tried again; two earlier ways past it lost blocks.
+- [H5d: some damage to a disk needs an operator](bug-h5d-damage-that-needs-an-operator.md): a `roster.json` now goes once it is overtaken. A file that cannot be read is kept and tried again; two earlier ways past it lost blocks.
 - [H5u: no audit could start once every founder had a new key](bug-h5u-stranded-audit.md): it takes a copy of `/plan`.
 - [H5v: new keys for all its peers stranded a validator](bug-h5v-stranded-validator.md): it notes the roster outside its disk, or can be given it.
 - [H6: too many joiners stopped the log](bug-h6-too-many-joiners.md): they were needed for a quorum, and cannot vote until the rest have sealed without them. `amend submit` now asks who votes.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Commit: 2e56cfb. Status: superseded by [silence is not consent](../silence-is-not-consent.md).
 
-**How it shows.** [The earlier entry](bug-h10-fast-clocks.md) has the symptom, its finder, and the proof that no rule mends every case.
+**How it shows.** [The earlier entry](bug-h10-fast-clocks.md) has the symptom, its finder, its cause, and the proof that no rule mends every case.
 
 **Fix.** A running validator compares its wall clock with its monotonic one. After a jump of over 15 s ahead, it neither drafts nor votes for a header for 15 s (`pacemaker/jump.go`).
 The doubt ends sooner if the clock goes back, or if a seal agrees with it, so one validator's true correction costs nothing.

@@ -10,3 +10,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 Validators cannot take a rival by themselves, since only operators know that nothing was sealed under the first.
 
 **Test.** None: only a message has changed.
+
+**Cost.** None, since only the guide and a message have changed.

@@ -10,3 +10,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 A flag that accepts the loss was not added: an honest survivor's block looks just the same, and the refusal is what saves it.
 
 **Test.** None: no program has changed.
+
+**Cost.** Validators must be stopped while the order is approved.

@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Fix.** A source is only read. Its blocks are proved, and written again anyway.
 
 **Test.** `TestAnImportSyncsNothingOfItsSource` fails without it.
+
+**Cost.** Not measured.

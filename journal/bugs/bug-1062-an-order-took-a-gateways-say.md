@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 1291c4ac. Status: current.
 **Test.** `TestGatewaysThatHaveNotPaidSinceAnOrderKeepTheirSay`.
 
 **Still open.** A folder of 5151f1b8 does not say whether it was the writer's. One that runs with `--standby` has no say from its upgrade until its next payment.
+
+**Cost.** Not measured.

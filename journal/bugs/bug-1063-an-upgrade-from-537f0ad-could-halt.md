@@ -10,3 +10,5 @@ Date: 2027-01-10. Commit: 1291c4ac. Status: current.
 Letting them vouch by `Presence` would be code only for them, and has no clock. So a rolling upgrade begins from 5151f1b8 and protocol 6, as the changelog says, and the waiver ends such a stall. This is a break, and not a fix.
 
 **Test.** None. The rolling upgrades without a stall, from both builds, are in `TestTheProtocolIsSwitchedUnderLoad`.
+
+**Cost.** A network of 537f0ad takes two upgrades in place of one.

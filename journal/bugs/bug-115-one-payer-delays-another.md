@@ -16,7 +16,7 @@ and a payment behind 96,000 others takes 96,000 round trips.
 | Let a later payment go first | The caller passes the earlier ones, and loses them |
 | Give it with an earlier position | The gateway cannot tell a retry from the next call, and callers name payments by that position |
 | Leave out holds that have lapsed | The backlog can be of open holds, or of posted transfers |
-| Have the log bound what one payer sends one payee | At 40 ms a round trip the payee takes 25 messages a second, and the brief's peak gives it over 3,000 |
+| Have the log bound what one payer sends one payee | At 40 ms a round trip the payee takes 25 messages a second, and the target's peak gives it over 3,000 |
 
 **Tried,** on the branch tried-115-overtaking-under-after: another payer's hold that lapses sooner is delivered once out of turn, under the caller's own position. Behind 10,000 holds, on the real programs:
 

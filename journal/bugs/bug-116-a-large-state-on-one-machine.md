@@ -4,6 +4,8 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 *The pacer has since given way to [one budget](../one-budget.md), with which the test below passes.*
 
+**Found by** a model that measured the fleet.
+
 **How it showed.** In [the run of 40 GB](../forty-gigabytes.md), none of 30 wiped validators was complete after ten minutes. Bugs 117, 261, 262 and 266 may have been among its causes, and are fixed.
 
 **What was run.** Sixteen real validators shared four cores, with six million accounts and 1.5 GB of coded profiles, which took 13 GB of disk. One of each committee was wiped, at 10,000 transfers a second.
@@ -17,3 +19,5 @@ There were no liars and no distances, and at most four validators were wiped tog
 
 **Test.** `TestAWipedValidatorOfFullSizeVotesInTimeOnABusyMachine` is expected to fail. It gives the real pacer the full sizes beside 200,000 transfers a second: the balances and the log since take 149 s at best, against a target of 90.
 It shows only that part. No test has the repair of 40 GB of shares.
+
+**Cost.** None, since this entry changed nothing.

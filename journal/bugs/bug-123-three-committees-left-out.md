@@ -2,7 +2,11 @@
 
 Date: 2027-01-09. Commit: c88b187. Status: current.
 
-[A seed of the simulator](../seeds-that-passed-by-luck.md) showed it. One committee's lost batches count only so often against that leader, since they may be the committee's fault.
+**Found by** [a seed of the simulator](../seeds-that-passed-by-luck.md).
+
+**How it shows.** A lying leader of the seal leaves out three committees' batches, and stays. A sender that draws its committees at random waits beyond the bound.
+
+**Cause.** One committee's lost batches count only so often against that leader, since they may be the committee's fault.
 The real writer tells a lane's committees in turn, and so keeps to the bound.
 
 | Tried | What happened |
@@ -13,3 +17,5 @@ The real writer tells a lane's committees in turn, and so keeps to the bound.
 **Why it is open.** Voters see the same when three captured committees hide their certificates from an honest leader. A rule that replaces the liar lets those depose every honest one.
 
 **Test.** `TestALeaderOfTheSealCannotLeaveOutThreeCommittees` is expected to fail.
+
+**Cost.** None, since neither attempt was kept.

@@ -12,3 +12,5 @@ Date: 2027-01-10. Commit: f5e8dba1. Status: current.
 That was still too loose, so the pacs.002 must also have reached a gateway that did not turn it down, and the logged refusal must not be one that was sent in JSON.
 
 **Test.** `TestOnlyReasonsToAFormerKeyMayBeUnread`. The record of that run now passes the judge.
+
+**Cost.** None to the product. The judge takes one more answer, under the conditions above.

@@ -23,7 +23,7 @@ Date: 2027-01-08. Commit: e0575b3. Status: current.
 The open files that it had counted were its own load's idle connections after a pause.
 
 **Left.** With that fix and the same faults, the verdicts no longer showed, and that heap went from 22.5 to 26.2 MiB, where 25.8 would pass. Nothing else grew. Both runs shared their cores with other tests.
-That one series of `TestNothingGrowsUnderLoadAndFaults` is expected to fail.
+That one series of `TestNothingGrowsUnderLoadAndFaults` was then listed as an expected failure.
 
 **An hour at 92c435c** [failed on that heap](../../results/one-machine/README.md#an-hour-under-faults), which gained a little more than the test excuses. No profile was taken, so we do not know that filters and buffers are all of it.
 

@@ -4,6 +4,10 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **Found by** models that attacked the core and the client. **It is open.** Each part needs more of one roster's keys than the guarantees allow for.
 
+**How it shows.** In the simulator, a thief with such keys deceives a new client or an empty disk, or fails an audit.
+
+**Cause.** A verifier that has not seen keys leave cannot tell their signatures from true ones.
+
 | Part | Why it stays |
 |---|---|
 | A new client that hears only the thief | It hears just what it would if the keys had never left: [the argument](bug-w8c-new-clients.md) |
@@ -16,3 +20,5 @@ One part was mended with [214](bug-214-anchors-and-a-second-log.md). A client wh
 **Tests,** each with a part that is expected to fail: `TestAWriterThatHearsOnlyTheThiefIsNotDeceived`, `TestBothKindsOfRetiredKeysCannotMisleadAnEmptyDisk` and `TestAFewRetiredKeysCannotFinishAnAbandonedSeal`.
 
 **Checked by a model that did not write it.** The argument holds.
+
+**Cost.** Of the part that was mended, not measured. The others have no fix.

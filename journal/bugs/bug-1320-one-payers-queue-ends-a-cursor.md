@@ -17,3 +17,5 @@ Date: 2027-01-10. Commit: 18ebcea6. Status: current.
 A gateway without a horizon still takes the cursor. A fix needs an answer that programs do not know yet.
 
 **Test.** `TestAPayersQueueBeyondTheHorizonStopsNoOtherPayer` is expected to fail.
+
+**Cost.** None, since nothing has changed.

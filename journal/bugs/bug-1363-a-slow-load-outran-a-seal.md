@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Commit: e0307b53. Status: current.
 
-**Found by** a model that tested this round's changes to recovery. No release had it.
+**Found by** a model that tested the changes to recovery since 5151f1b8. No release had it.
 
 **How it showed.** Validators with `waive_silent` were set back to snapshots, and took over 2 s to load. They sealed a second log, although a gateway with a later seal had kept running.
 

@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: b315c1d9. Status: current.
 **Fix.** Before it reports two logs, it asks whether its header is above an order's and has a position from before that order's gap.
 
 **Test.** `TestWhatAnOrderGaveUpIsNotCalledASecondLog` fails without the fix. It shows the same exit with a folder that has no seal. The finder's script takes over 15 minutes, and was not run again.
+
+**Cost.** Not measured.

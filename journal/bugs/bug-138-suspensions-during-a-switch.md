@@ -14,4 +14,4 @@ Date: 2027-01-09. Commit: 2e56cfb. Status: current.
 
 **What remains.** A switch *from* protocol 3 or 4 is logged under their rules, which cannot change. Suspend first.
 
-TestASuspensionNeedNotWaitForASwitchFromProtocol4 (since removed: a [restart order](../restart-orders.md) ends this) is expected to fail. It shows that for protocol 4.
+TestASuspensionNeedNotWaitForASwitchFromProtocol4 (since removed: a [restart order](../restart-orders.md) ends this) was expected to fail. It showed that for protocol 4.

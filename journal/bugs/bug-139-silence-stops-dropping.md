@@ -26,3 +26,5 @@ Extra shards for the silent were weighed again with [the panel](../coding-once.m
 
 **Tests.** `TestAThirdOfTheFleetCannotStopDroppingBySilence` was expected to fail, and passes. `TestHistoryOutlivesTheSilentAllLiarsAndAQuarter` is the loss that the first attempt caused.
 `TestCodedHistoryIsDroppedSafelyWhileAThirdIsSilent` runs the simulator, and `TestBlocksAreDroppedWhileAQuarterIsDown` real processes.
+
+**Cost.** While validators are silent, a disk in a full fleet grows by 6/81 of the log, in place of a 78th. [Extra shards](../extra-shards.md) has the other costs, none of which was timed.

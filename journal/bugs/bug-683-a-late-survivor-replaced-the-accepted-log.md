@@ -14,10 +14,12 @@ That did not save a validator with an empty disk, which took a re-keyed survivor
 **Test.** `TestACheckpointOfALogThatWasGivenUpReplacesNothing` failed without it.
 
 **What remains.** A survivor whose key is still in force stops validators of the accepted log, and one with an empty disk can take its log. Both logs have true seals, so the guide has such a survivor start on an empty folder.
-`TestAPeerWithAnAbandonedLogStopsNobody` is expected to fail. No fix of that was tried.
+`TestAPeerWithAnAbandonedLogStopsNobody` was expected to fail, and now passes.
 
 A model that checked this found that one liar with the abandoned log can do the same, while that log is the longer. It named a fix that is untried: after `--trust-journal` or a sealed nonce, shun such a peer, and stop only at f+1. Empty disks would stay exposed.
 
 **Since then,** [restart orders](../restart-orders.md) have told the two logs apart, but a validator whose log ended below the order's header still exited.
 It now puts that log aside when the fleet's blocks or hashes contradict a block of its own at or below an order's height. A sealed block that does not follow its own no longer stops it before that, since either could be the one that was given up.
 `TestAValidatorWithTheLogThatWasGivenUpRejoins` fails without this. The blocks that the two logs share move aside too, and the guide says to import them.
+
+**Cost.** Not measured.

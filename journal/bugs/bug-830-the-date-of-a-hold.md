@@ -13,7 +13,7 @@ A hold is delivered before its answer, and with the same bytes ever after, so no
 An offset in `RjctTm` would keep the moment right, but the guide promises UTC.
 
 **Tried later,** in [a patch](../holds-that-end-at-midnight.patch): the payer's gateway ends every hold by midnight. The delivered date is then always right, and the test below passes.
-But of 20 payments in a day's last 20 s, which the payee answered after 5 s each, the last five got `RJCT` `AB05`. Without the patch their payee has 20 s. It was not kept, since at the brief's peak it fails a million sound payments each night.
+But of 20 payments in a day's last 20 s, which the payee answered after 5 s each, the last five got `RJCT` `AB05`. Without the patch their payee has 20 s. It was not kept, since at the peak of 200,000 a second it fails a million sound payments each night.
 
 No fix avoids some such cost. The message is made before the answer, so its date is right only if the hold can be accepted on just one day. A hold that is placed a second before midnight must then
 lapse in a second, or not be accepted until midnight. The second way stops all instant payments for up to half the time limit, or leaves some only a moment. A hold of several days, made in JSON, could have neither.

@@ -4,6 +4,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Found by** a model that followed hunches about a faulty payee.
 
+**How it showed.** After a key was replaced, a faulty payee's return named another customer. And its camt.029 was delivered although nothing had been recalled.
+
 **Cause.** If the payment's memo could not be read, `refer` skipped the comparison and kept what the payee said. And only the payee's gateway looked for the recall that a camt.029 answers.
 
 **Fix.** What cannot be confirmed is left out with a note: see [835](bug-835-false-amounts-in-a-report.md). The payer's gateway delivers a camt.029 only if its history has an earlier recall of that payment.

@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Fix.** After the usual wait for a later one, such a validator takes the head of any roster that its anchor's has not outlived. Retired keys cannot forge that, and a validator whose own log ends there already goes by it.
 
 **Test.** `TestEmptyValidatorsComeLevelWithBackupsThatLackAnAmendment` fails without it.
+
+**Cost.** Not measured.

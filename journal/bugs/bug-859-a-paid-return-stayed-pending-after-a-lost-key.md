@@ -9,7 +9,7 @@ A model that checked a record of calls saw the same for the retry of a transfer 
 
 **Fix.** As in [808](bug-808-a-logged-transaction-was-judged-afresh.md): that only keeps a new transaction from being submitted. A memo in JSON now makes the deposit too. It does not wait for that, since a retry without the tagger is pending, and never paid twice.
 
-**What is left.** A deposit's key has no date, so a gateway with a horizon makes none without `--keep-undated`. Mending that needs an index that keeps those keys alone.
+**What is left,** which is listed as 1085. A deposit's key has no date, so a gateway with a horizon makes none without `--keep-undated`. Mending that needs an index that keeps those keys alone. `TestAGatewayWithAHorizonDepositsTheTaggerOfItsMemos` is expected to fail.
 
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestTheRetryOfAMemoOutlivesALostKeyAtAProcessorThatSendsNoMessage`.
 

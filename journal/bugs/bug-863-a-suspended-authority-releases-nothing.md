@@ -13,3 +13,5 @@ So letting the notice pass, which would need a new protocol, trades this wait fo
 The bank can still send answers, inquiries and payments with only a UETR, and `--former-key-file` or a gateway's `taggers` end the wait.
 
 **Test.** `TestASuspendedAuthorityHoldsUpNoBanksMessages` is expected to fail on the wait. It requires both explanations, and that the reinstatement ends the wait.
+
+**Cost.** None, since only messages have changed.

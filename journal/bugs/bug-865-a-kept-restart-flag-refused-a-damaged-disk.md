@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Fix.** It goes by the highest block that can be read. A block that is gone is nothing that the order could lose.
 
 **Test.** `TestAnOrderIsComparedWithTheLastBlockThatCanBeRead` fails without it.
+
+**Cost.** Not measured.

@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 **Fix.** One salvage serves all, by the descriptor's hash, and stops reading once it has enough shares.
 
 **Test.** `TestASalvageReadsAndDecodesEachVolumeOnceForAllDisks` fails without it.
+
+**Cost.** Not measured. Nor were the memory and the reads after the fix.

@@ -17,3 +17,5 @@ That first let a validator with the waiver [outrun a client's seal](bug-1363-a-s
 **Status: open.** First receipts came after 23 s, in place of 25, and the worst wait fell from 52 to 36 s. Those are single runs on different machines, with the waiver and before 1363's fix. The target is 12 s, which is less than the loading alone.
 
 **Test.** `TestAfterABlackoutNobodyWaitsAgainForTheTimeThatItLoaded` shows the second part. None shows the first: it is a speed, which `scripts/faults.sh blackout` measures.
+
+**Cost.** None was measured. The first form's cost was bug 1363.

@@ -4,6 +4,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Found by** a model that tested the fixes of revocations. It was a known issue.
 
+**How it showed.** Eight gateways that took revocations in one stall used up all the room to revoke that a new key brings.
+
 **Cause.** A gateway checked the room when it took a stranger's ID, and could queue 1,024 before it saw a block.
 
 **Fix.** It checks the room each time that it sends one, and has at most 16 on their way. The rest wait at the gateway, which refuses those tokens meanwhile.

@@ -4,6 +4,8 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Found by** a model that tested ISO identifiers, and listed among the known issues. A model that reviewed the design named the fix.
 
+**How it showed.** A `TxId` that e0575b3 had paid with space around it could be used once more.
+
 **Cause.** The index of older releases' payments was asked only about transactions without a UETR, and only by their amounts too.
 
 **Fix.** It is asked about every payment with a `TxId`, and it lists a padded `TxId` by itself too. Such a payment gets `PDNG` `NARR` with the old position, and is not submitted.

@@ -1,6 +1,8 @@
-# H5d: some damage to a disk needs an operator (partly open)
+# H5d: some damage to a disk needs an operator
 
 Date: 2027-01-06. Commit: 0b86ed1. Status: current.
+
+*What this entry leaves open is mended. The number in `tentative` is now also in the name of an empty file, which takes no read.*
 
 **How it shows.** Promise O3 says that a damaged disk needs nothing. But a validator does not start with a `roster.json` that is cut short, or while a file that the start needs cannot be read.
 An independent tester of the operator's tools found the first. An independent tester of the store's fixes saw both on real processes, the second with `EIO` in `network`, `validator` and the newest segment.

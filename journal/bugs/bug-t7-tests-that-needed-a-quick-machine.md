@@ -4,7 +4,7 @@ Date: 2027-01-06. Commit: 0b86ed1. Status: current.
 
 *The stages now have [cores of their own](../ci-in-twenty-minutes.md), and do not wait for each other.*
 
-**How it showed.** After CI had found [S11e](bug-s11e-answers-that-never-arrived.md), a developer ran the race builds of up to 22 packages side by side, with 32 threads each on five cores.
+**How it showed.** After CI had found [S11e](bug-s11e-answers-that-never-arrived.md), a model ran the race builds of up to 22 packages side by side, with 32 threads each on five cores.
 
 - `TestSlowReaderHoldsUpNobody` and `TestHonestRecordsOfEverySizeAreNoAbuse` lost messages. The mesh is meant to drop one that is 5 s old, and a connection on which a validator has taken nothing for 5 s.
 - With S11e mended, the floods of `TestOneKeyCannotReadThePastFasterThanItsQuota` passed alone on those cores, in 20 s of their 30. Beside 21 other builds, 30 s were too few for one answer.
