@@ -96,6 +96,11 @@ func (r crowdedRepair) run(t testing.TB, committees, volumes int) (shards, erran
 	if r.threads > 0 {
 		s.crowd = &crowd{s, rand.New(rand.NewPCG(*crowdSeed, 1)), r.threads, 4 * time.Millisecond, map[*member]time.Time{}, map[*member]time.Time{}, map[*mending]bool{}}
 	}
+	if committees > 8 {
+		for _, m := range s.members {
+			m.view.Neighbours = nil // claims reach nobody anyway, and asking for them would take most of the time
+		}
+	}
 	if r.urgent {
 		s.crowd.storing = 600 * time.Microsecond
 	}
@@ -181,5 +186,19 @@ func BenchmarkCrowdedRepair240(b *testing.B) {
 				})
 			}
 		}
+	}
+}
+
+// The holders' and the askers' paces are those of the run of 40 GB, which had 1,850 volumes.
+func BenchmarkCrowdedRepair960(b *testing.B) {
+	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noShards} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				shards, errands, longest := crowdedRepair{2 * time.Minute, 0.025, lie, true}.run(b, 32, *stockVolumes)
+				b.ReportMetric(shards, "shards/lost")
+				b.ReportMetric(errands, "errands/lost")
+				b.ReportMetric(longest.Seconds(), "simulated-s")
+			}
+		})
 	}
 }

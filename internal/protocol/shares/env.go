@@ -42,7 +42,7 @@ func (e *env) active() bool {
 	return e.codes() && e.view.Current && e.view.Height > 0 && e.place >= 0
 }
 
-func (e *env) indexOf(volume uint64) int { return e.code.Deal(volume, e.place+1)[e.place] }
+func (e *env) indexOf(volume uint64) int { return e.code.dealtTo(volume, e.place) }
 
 // pace returns how many bytes of shares may be read back in a second. Its caller holds the work itself to the budget, so this has a floor.
 func (e *env) pace(now time.Time) int {

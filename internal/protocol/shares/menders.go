@@ -97,7 +97,7 @@ func (m *mender) admit(now time.Time, complete bool) bool {
 	var work *mending
 	complete = complete && (m.repaired.IsZero() || now.Sub(m.repaired) > mendingLife)
 	if number, place := e.Volume&^ofProfiles, slices.Index(m.places, e.from); complete && m.active() && place >= 0 &&
-		m.code.Deal(number, place+1)[place] == int(e.Index) && slices.Contains(m.mendersOf(number), m.Self) {
+		m.code.dealtTo(number, place) == int(e.Index) && slices.Contains(m.mendersOf(number), m.Self) {
 		work = m.mendingOf(now, number, e.from)
 	}
 	if work == nil || slices.Contains(work.served, e.from) {

@@ -96,7 +96,7 @@ func (c Code) CodePages(number, first uint64, pages []*wire.Page, places []int) 
 	e.volume.Size = uint32(len(e.data))
 	bench, shares := workbench{Code: c}, make([]Share, len(places))
 	for i, place := range places {
-		shares[i].Index = uint16(c.Deal(number, place+1)[place])
+		shares[i].Index = uint16(c.dealtTo(number, place))
 	}
 	for {
 		done, err := e.step(&bench)
