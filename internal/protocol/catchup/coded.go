@@ -46,6 +46,24 @@ type Coded struct {
 	// Pages is how many of the founding pages of profiles are coded. PagesUnsettled means that it is asking whether any are.
 	Pages          uint64 `json:"profile_pages,omitzero"`
 	PagesUnsettled bool   `json:"-"`
+
+	Mending Mending `json:"mending,omitzero"`
+}
+
+// Mending counts what this process has done about shares that no twin gave.
+type Mending struct {
+	// For its own, it has asked so many menders, and has begun to decode so many volumes alone.
+	Asked uint64 `json:"asked"`
+	Alone uint64 `json:"alone"`
+	// For others', it has taken on so many volumes, and has given or declined so many shards.
+	Volumes  uint64 `json:"volumes"`
+	Given    uint64 `json:"given"`
+	Declined uint64 `json:"declined"`
+}
+
+// Plus adds up two keepers' counts.
+func (m Mending) Plus(o Mending) Mending {
+	return Mending{m.Asked + o.Asked, m.Alone + o.Alone, m.Volumes + o.Volumes, m.Given + o.Given, m.Declined + o.Declined}
 }
 
 func (r *Replica) coded() Coded {

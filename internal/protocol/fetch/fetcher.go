@@ -96,6 +96,8 @@ type Task struct {
 	Lingers bool
 	// Hurries has such a task take each of its sources for one that has been silent.
 	Hurries bool
+	// Confirmed has it wait no longer than that for any source, unless the source says that it is at work. See Confirm.
+	Confirmed bool
 
 	polled   map[ledger.ValidatorID]bool
 	race     inflow.Race // of its attempts
@@ -122,17 +124,18 @@ type attempt struct {
 	sent    time.Time
 	prepaid int
 	hurried bool
-	flow    inflow.Flow // if the fetcher is Steady
-	overdue bool        // the task has gone back to the queue, but the first good answer still counts
-	scout   bool        // it is overdue from the start, so its task never waits for it
+	granted time.Duration // once its source has said that it is at work
+	flow    inflow.Flow   // if the fetcher is Steady
+	overdue bool          // the task has gone back to the queue, but the first good answer still counts
+	scout   bool          // it is overdue from the start, so its task never waits for it
 }
 
 // due returns when it becomes overdue, unless its answer is arriving.
 func (a *attempt) due(patience time.Duration) time.Time {
-	if a.hurried {
+	if a.hurried || a.task.Confirmed && a.granted == 0 {
 		patience /= 8
 	}
-	return a.sent.Add(patience)
+	return a.sent.Add(max(patience, a.granted))
 }
 
 // Fetcher gets tasks done by many sources at once. It is not safe for concurrent use.
@@ -415,6 +418,16 @@ func (f *Fetcher) Receive(now time.Time, from ledger.ValidatorID, request uint64
 		f.Close(a.task)
 	} else if !a.overdue {
 		f.queue = append(f.queue, a.task)
+	}
+}
+
+// Confirm takes a source's word that it is at work on a request, which need not be one of this fetcher's. The answer is then awaited
+// for so long from the request, even if it has been overdue. The word of one that had been silent before counts for nothing.
+func (f *Fetcher) Confirm(from ledger.ValidatorID, request uint64, wait time.Duration) {
+	for _, a := range f.attempts {
+		if a.number == request && a.source.id == from && a.task.Confirmed && !a.hurried && a.granted == 0 {
+			a.granted, a.overdue, a.source.silent = wait, false, a.source.silent && !a.overdue
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -21,14 +22,27 @@ type crowd struct {
 	threads         float64       // for a keeper, and as many for serving shards
 	storing         time.Duration // a share
 	working, served map[*member]time.Time
-	decoded         map[*mending]bool
+	decoded         map[weak.Pointer[mending]]bool
+	volumeBytes     int // for which menders' quotas are charged besides
+	begun           map[weak.Pointer[mending]]bool
+}
+
+func (c *crowd) chargeQuotas(m *member) {
+	for _, work := range m.mender.mendings {
+		if !c.begun[weak.Make(work)] {
+			paid := m.mender.paidBy[work.served[0]]
+			spend(&m.mender.paidUntil, c.now, c.volumeBytes, mendPace)
+			spend(&paid, c.now, c.volumeBytes, mendPace/4)
+			c.begun[weak.Make(work)], m.mender.paidBy[work.served[0]] = true, paid
+		}
+	}
 }
 
 func (c *crowd) isNewlyDecoded(work *mending) bool {
-	if c.decoded[work] || work.decoded == 0 {
+	if work.decoded == 0 || c.decoded[weak.Make(work)] {
 		return false
 	}
-	c.decoded[work] = true
+	c.decoded[weak.Make(work)] = true
 	return true
 }
 
@@ -45,6 +59,8 @@ func (c *crowd) nextSlice(m *member, worked bool, wanted time.Time) time.Time {
 	if worked && !wanted.After(c.now) {
 		took := 100 * time.Microsecond
 		switch m.turn {
+		case 1:
+			c.chargeQuotas(m)
 		case 2: // a mender decodes 16 stripes, or works out a shard in two steps
 			if took = 2 * 5 * time.Millisecond; slices.ContainsFunc(m.mender.mendings, c.isNewlyDecoded) {
 				took += 16 * 3 * time.Millisecond
@@ -94,9 +110,10 @@ type crowdedRepair struct {
 func (r crowdedRepair) run(t testing.TB, committees, volumes int) (shards, errands float64, longest time.Duration) {
 	s := newFleet(t, committees, 30).stock(volumes, 64)
 	if r.threads > 0 {
-		s.crowd = &crowd{s, rand.New(rand.NewPCG(*crowdSeed, 1)), r.threads, 4 * time.Millisecond, map[*member]time.Time{}, map[*member]time.Time{}, map[*mending]bool{}}
+		s.crowd = &crowd{s, rand.New(rand.NewPCG(*crowdSeed, 1)), r.threads, 4 * time.Millisecond, map[*member]time.Time{}, map[*member]time.Time{}, map[weak.Pointer[mending]]bool{}, 0, map[weak.Pointer[mending]]bool{}}
 	}
 	if committees > 8 {
+		s.crowd.volumeBytes = s.code.volumeBytes()
 		for _, m := range s.members {
 			m.view.Neighbours = nil // claims reach nobody anyway, and asking for them would take most of the time
 		}
@@ -123,6 +140,15 @@ func (r crowdedRepair) run(t testing.TB, committees, volumes int) (shards, erran
 	for m, at := range last {
 		longest = max(longest, at.Sub(began[m]))
 	}
+	if b, ok := t.(*testing.B); ok {
+		var took []float64
+		for m, at := range last {
+			took = append(took, at.Sub(began[m]).Seconds())
+		}
+		slices.Sort(took)
+		b.ReportMetric(took[len(took)/2], "median-s")
+		b.ReportMetric(float64(s.decodings())/float64(volumes), "decodings/volume")
+	}
 	lost := float64(len(wiped) * volumes)
 	return shards / lost, errands / lost, longest
 }
@@ -140,6 +166,14 @@ func TestMendersSaveMuchOnCrowdedMachines(t *testing.T) {
 			}
 		})
 	}
+}
+
+// decodings counts the volumes that menders have taken on.
+func (s *stocked) decodings() (count int) {
+	for _, m := range s.members {
+		count += int(m.Status().Mending.Volumes)
+	}
+	return count
 }
 
 // Every holder gives false shards for a time, as after a restart order. Then a third, drawn at random, are silent.
@@ -189,12 +223,20 @@ func BenchmarkCrowdedRepair240(b *testing.B) {
 	}
 }
 
-// The holders' and the askers' paces are those of the run of 40 GB, which had 1,850 volumes.
+// noAnswers does not even say that it mends, as noShards does.
+func noAnswers(m wire.Message) wire.Message {
+	if _, ok := m.(*wire.Mending); ok {
+		return nil
+	}
+	return noShards(m)
+}
+
+// The holders' and the askers' paces are those of the run of 40 GB, which had 1,850 volumes. With so many, each case takes five minutes or more.
 func BenchmarkCrowdedRepair960(b *testing.B) {
-	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noShards} {
+	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noAnswers, "stalling": noShards} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				shards, errands, longest := crowdedRepair{2 * time.Minute, 0.025, lie, true}.run(b, 32, *stockVolumes)
+				shards, errands, longest := crowdedRepair{2 * time.Minute, 1.0 / 60, lie, true}.run(b, 32, *stockVolumes)
 				b.ReportMetric(shards, "shards/lost")
 				b.ReportMetric(errands, "errands/lost")
 				b.ReportMetric(longest.Seconds(), "simulated-s")

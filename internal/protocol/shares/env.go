@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/validator"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -30,7 +31,8 @@ type env struct {
 	extraCount int // how many extra shards each validator keeps, when it keeps any
 	mostExtras int // likewise, in this fleet or the founding one
 
-	effects Effects
+	mendCounts catchup.Mending
+	effects    Effects
 }
 
 func (e *env) faults() int { return ledger.Faults(len(e.places)) }

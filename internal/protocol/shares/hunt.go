@@ -143,10 +143,12 @@ func (k *gatherer) ask(h *hunt, stage int) {
 	}
 	mended := s.lane == k.mended
 	s.task = &fetch.Task{
-		Polls: true, Lingers: true, Hurries: mended && k.shards.Silent(s.sources[0]), Size: func() int { return h.size },
+		Polls: true, Lingers: true, Hurries: mended && k.shards.Silent(s.sources[0]), Confirmed: mended && k.mendersConfirm(),
+		Size: func() int { return h.size },
 		Request: func(number uint64) wire.Message {
 			m := &wire.GetShard{Request: number, Volume: k.series | h.volume, Index: uint16(h.index)}
 			if h.stages[stage].asked++; mended {
+				k.mendCounts.Asked++
 				return &wire.GetMended{GetShard: *m}
 			}
 			return m

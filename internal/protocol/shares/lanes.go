@@ -15,7 +15,8 @@ const (
 	maxAsked, minPace = 2 << 20, 256 << 10
 	// mendPatience is for how many seal timeouts a mender is awaited, at least. On a crowded machine it needs many seconds for a volume. If
 	// askers then went on to the next, every mender would decode every volume, and all would be slower still.
-	mendPatience = 64
+	// One that must confirm the request has an eighth of that to do so, and is then awaited for confirmedPatience.
+	mendPatience, confirmedPatience = 64, 192
 )
 
 // lanes are a keeper's fetchers. Each kind of answer has its own, since sources are ranked and awaited by the answers before.

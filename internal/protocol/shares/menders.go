@@ -20,7 +20,10 @@ const (
 	menders, leastMended = 12, 8
 	// A mender has maxMendingBytes of volumes in memory, or maxMendings that are larger. It keeps each for mendingLife after its last
 	// use, since validators that have lost their disks together come to one volume minutes apart.
-	maxMendingBytes, maxMendings, mendingLife = 80 << 20, 4, 5 * time.Minute
+	maxMendingBytes, maxMendings, mendingLife = 80 << 20, 6, 5 * time.Minute
+	// One that was used within mendingHold does not make way for another, which goes to the next mender instead. Otherwise a mender
+	// that is first for a few volumes too many would fetch each again for nearly every asker, while others had room.
+	mendingHold = time.Minute
 	// In bytes of volumes a second, it takes on mendPace in all and a quarter of that for one asker. Either may be mendBurst ahead.
 	mendPace, mendBurst = 4 << 20, 30 * time.Second
 	// maxErrands is how many of one asker's requests may wait.
@@ -35,6 +38,9 @@ func (e *env) mendersOf(volume uint64) []ledger.ValidatorID {
 	return draw(canon.Sum("menders", binary.BigEndian.AppendUint64(nil, e.series|volume)), e.places, menders)
 }
 
+// mendersConfirm is false before protocol 7, whose programs could not decode a wire.Mending.
+func (e *env) mendersConfirm() bool { return e.view.Books.Roster.Protocol >= ledger.Protocol7 }
+
 // mender decodes volumes for others. It may always decline, since they can do that themselves.
 type mender struct {
 	*env
@@ -42,6 +48,7 @@ type mender struct {
 	errands  []errand // that have not been looked at
 	waiting  map[ledger.ValidatorID]int
 	mendings []*mending
+	bench    workbench
 
 	repaired time.Time // its own last share
 
@@ -64,7 +71,7 @@ type mending struct {
 }
 
 func newMender(e *env, g *gatherer) mender {
-	return mender{env: e, gatherer: g, waiting: map[ledger.ValidatorID]int{}, paidBy: map[ledger.ValidatorID]time.Time{}}
+	return mender{env: e, gatherer: g, bench: workbench{Code: e.code}, waiting: map[ledger.ValidatorID]int{}, paidBy: map[ledger.ValidatorID]time.Time{}}
 }
 
 func (m *mender) receiveErrand(now time.Time, from ledger.ValidatorID, ask *wire.GetMended) {
@@ -77,11 +84,19 @@ func (m *mender) receiveErrand(now time.Time, from ledger.ValidatorID, ask *wire
 	}
 	m.errands = append(m.errands, errand{ask.GetShard, from})
 	m.workAt(now)
+	if m.mendersConfirm() {
+		m.send(from, &wire.Mending{Request: ask.Request})
+	}
 }
 
 func (m *mender) reply(e errand, data []byte) {
 	if m.waiting[e.from]--; m.waiting[e.from] == 0 {
 		delete(m.waiting, e.from)
+	}
+	if data == nil {
+		m.mendCounts.Declined++
+	} else {
+		m.mendCounts.Given++
 	}
 	m.send(e.from, &wire.Shard{Request: e.Request, Data: data})
 }
@@ -118,24 +133,27 @@ func (m *mender) mendingOf(now time.Time, number uint64, asker ledger.ValidatorI
 	if limit := now.Add(mendBurst); m.paidUntil.After(limit) || paid.After(limit) {
 		return nil
 	}
+	// The fewer menders come after this one, the sooner it makes way. So a fleet that is full everywhere still mends.
+	after := menders - 1 - slices.Index(m.mendersOf(number), m.Self)
 	v, err := m.disk.Volume(number)
-	if err != nil || !m.makeRoom(v) {
+	if err != nil || !m.makeRoom(v, now.Add(-mendingHold*time.Duration(after)/(menders-1))) {
 		return nil
 	}
 	spend(&m.paidUntil, now, int(v.Size), mendPace)
 	spend(&paid, now, int(v.Size), mendPace/4)
 	work := &mending{Gathering: m.code.gathering(v, m.code.plain()...)}
 	m.paidBy[asker], m.mendings, work.purpose = paid, append(m.mendings, work), forMending
+	m.mendCounts.Volumes++
 	m.gatherer.Gather(work.Gathering)
 	return work
 }
 
-// makeRoom forgets the volumes that have been idle for longest, until another fits. It reports whether it does.
-func (m *mender) makeRoom(v *Volume) bool {
+// makeRoom forgets the volumes that have been idle for longest, and at least since some time, until another fits. It reports whether it does.
+func (m *mender) makeRoom(v *Volume, idleSince time.Time) bool {
 	for {
 		idle, held := -1, max(int(v.Size), m.code.volumeBytes())
 		for i, work := range m.mendings {
-			if held += max(int(work.volume.Size), m.code.volumeBytes()); len(work.errands) == 0 && (idle < 0 || work.used.Before(m.mendings[idle].used)) {
+			if held += max(int(work.volume.Size), m.code.volumeBytes()); len(work.errands) == 0 && !work.used.After(idleSince) && (idle < 0 || work.used.Before(m.mendings[idle].used)) {
 				idle = i
 			}
 		}
@@ -163,14 +181,14 @@ func (m *mender) mend(now time.Time) bool {
 }
 
 func (work *mending) step(m *mender) error {
-	if done, err := work.Decode(); !done || err != nil {
+	if done, err := work.decodeOn(&m.bench); !done || err != nil {
 		return err
 	}
 	if work.making == nil {
 		maps.DeleteFunc(work.shards, func(index int, _ []byte) bool { return index >= m.code.Needed })
 		work.making = &encoding{volume: work.volume, share: Share{Index: work.errands[0].Index}}
 	}
-	done, err := work.making.stepFrom(&work.bench, func(index int) []byte { return work.shards[index] })
+	done, err := work.making.stepFrom(&m.bench, func(index int) []byte { return work.shards[index] })
 	if done {
 		m.reply(work.errands[0], work.making.share.Data)
 		work.errands, work.making = work.errands[1:], nil

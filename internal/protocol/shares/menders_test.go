@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -87,6 +88,79 @@ func TestNoMenderIsAskedUnderProtocol5(t *testing.T) {
 		}
 	}
 	s.repair([]*member{lost}, time.Minute)
+}
+
+// One mender is the first for more volumes than it can hold. Validators that no twin helps come for those, one after the other.
+func TestAMenderThatIsFullLeavesFurtherVolumesToTheNext(t *testing.T) {
+	t.Parallel()
+	const askers = 6
+	s := newFleet(t, 4, 30).stock(5000, 64)
+	order := rand.New(rand.NewPCG(*crowdSeed, 116)).Perm(len(s.members))
+	busy, lacks, lost := s.members[order[0]], make([]bool, len(s.volumes)), 0
+	for number := range lacks {
+		if lacks[number] = busy.mendersOf(uint64(number))[0] == busy.id; lacks[number] {
+			lost++
+		}
+	}
+	if lost*s.code.volumeBytes() <= maxMendingBytes {
+		t.Fatalf("it can hold all %d volumes", lost)
+	}
+	var wiped []*member
+	for i, id := range order[1:][:askers] {
+		m := s.members[id]
+		s.empty(m)
+		s.shelves[id].lacks, m.pass.next, wiped = slices.Clone(lacks), s.now.Add(time.Duration(i)*15*time.Second), append(wiped, m)
+		m.tell = func(message wire.Message) wire.Message {
+			if ask, ok := message.(*wire.GetShard); ok && !isDescriptor(int(ask.Index)) {
+				return &wire.GetShard{Request: ask.Request, Volume: ask.Volume + 1<<40} // so that its twins have nothing
+			}
+			return message
+		}
+	}
+	if s.repair(wiped, 10*time.Minute); s.decodings() > lost*3/2 {
+		t.Errorf("%d volumes were decoded %d times", lost, s.decodings())
+	}
+}
+
+func TestAMenderThatConfirmsIsAwaitedThoughItIsSlow(t *testing.T) {
+	s, lost, menders := withoutTwins(t, ledger.LatestProtocol)
+	menders[0].due = s.now.Add(40 * time.Second)
+	s.crowd = &crowd{stocked: s, random: rand.New(rand.NewPCG(1, 1)), threads: 1, working: map[*member]time.Time{menders[0]: menders[0].due},
+		served: map[*member]time.Time{}, decoded: map[weak.Pointer[mending]]bool{}, begun: map[weak.Pointer[mending]]bool{}}
+	if s.repair([]*member{lost}, time.Minute); s.decodings() != 1 || menders[0].Status().Mending.Given != 1 || lost.Status().Mending.Asked != 1 {
+		t.Errorf("the volume was decoded %d times, and the asker has %+v", s.decodings(), lost.Status().Mending)
+	}
+}
+
+func TestAMenderThatDoesNotConfirmIsSoonPassedOver(t *testing.T) {
+	s, lost, menders := withoutTwins(t, ledger.LatestProtocol)
+	menders[0].tell = noAnswers
+	s.repair([]*member{lost}, 5*time.Second)
+}
+
+// The first mender confirms every request, and gives nothing. The same share is lost again and again.
+func TestAMenderThatHasConfirmedInVainIsNotBelievedAgain(t *testing.T) {
+	s, lost, menders := withoutTwins(t, ledger.LatestProtocol)
+	menders[0].tell = noShards
+	s.repair([]*member{lost}, time.Minute)
+	for range 2 {
+		s.empty(lost)
+		s.repair([]*member{lost}, 5*time.Second)
+	}
+}
+
+// Programs that speak only protocol 6 neither confirm, nor could they decode that.
+func TestUnderProtocol6NoMenderConfirmsAndEachIsAwaited(t *testing.T) {
+	s, lost, menders := withoutTwins(t, ledger.Protocol6)
+	s.heard = func(_, _ *member, m wire.Message) {
+		if _, confirms := m.(*wire.Mending); confirms {
+			t.Error("a mender confirms")
+		}
+	}
+	menders[0].tell = noShards
+	if took, _ := s.repair([]*member{lost}, time.Minute); took < mendPatience*lost.Timing.Seal {
+		t.Errorf("it left the first mender after %v", took)
+	}
 }
 
 func TestMendersMakeAQuartersRepairAmongLiarsCheaper(t *testing.T) {

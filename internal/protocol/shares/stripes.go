@@ -109,11 +109,12 @@ func (w *workbench) rehearse() error {
 
 // Decode does some of the work that a gathering has left, and reports whether it now has all that was wanted. The keeper
 // has no more to do with a gathering that it has handed back, so any goroutine may call this.
-func (g *Gathering) Decode() (done bool, err error) {
+func (g *Gathering) Decode() (done bool, err error) { return g.decodeOn(&g.bench) }
+
+func (g *Gathering) decodeOn(w *workbench) (done bool, err error) {
 	if g.err != nil || g.has(g.wanted) {
 		return true, g.err
 	}
-	w := &g.bench
 	if err := w.prepare(); err != nil {
 		return true, err
 	}

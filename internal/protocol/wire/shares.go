@@ -31,6 +31,12 @@ func (m *GetShard) Code(c *canon.Codec) {
 // GetMended asks one of a volume's menders to work out the sender's own share, from other shards. Shard answers it.
 type GetMended struct{ GetShard }
 
+// Mending says at once that a mender has heard a GetMended, and that a Shard will follow.
+type Mending struct{ Request uint64 }
+
+// Code implements canon.Value.
+func (m *Mending) Code(c *canon.Codec) { canon.U64(c, &m.Request) }
+
 // Shard answers GetShard. It has no data if the sender lacks that shard.
 type Shard struct {
 	Request uint64
