@@ -231,9 +231,18 @@ func noAnswers(m wire.Message) wire.Message {
 	return noShards(m)
 }
 
+// garbledShards is the lie "false-answers" of real validators, which drops an answer that has nothing to alter. So a mender that
+// confirms a request, and would decline it, keeps its asker waiting.
+func garbledShards(m wire.Message) wire.Message {
+	if shard, ok := m.(*wire.Shard); ok && len(shard.Data) == 0 {
+		return nil
+	}
+	return falseShardsOfTrueSize(m)
+}
+
 // The holders' and the askers' paces are those of the run of 40 GB, which had 1,850 volumes. With so many, each case takes five minutes or more.
 func BenchmarkCrowdedRepair960(b *testing.B) {
-	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noAnswers, "stalling": noShards} {
+	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noAnswers, "garbling": garbledShards} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				shards, errands, longest := crowdedRepair{2 * time.Minute, 1.0 / 60, lie, true}.run(b, 32, *stockVolumes)
