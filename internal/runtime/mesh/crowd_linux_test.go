@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 )
 
@@ -49,4 +50,21 @@ func crowdOneKey(t *testing.T, writes bool) {
 		}
 		eventually(t, "one is closed", func() bool { return m.Stats().Connections[wire.Processor] == maxPerKey })
 	}
+}
+
+func TestOneKeyCanHaveTwentyClients(t *testing.T) {
+	t.Parallel()
+	const clients = 20
+	f := newFixture(t)
+	m, heard := f.start(0)
+	for range clients {
+		c := f.raw(f.Processors[0])
+		_, err := c.tls.Write(encode(&wire.Hello{}))
+		must(t, err)
+		must(t, c.socket.flush())
+		heard.next()
+	}
+	open := func() int { return m.Stats().Connections[wire.Processor] }
+	eventually(t, "the count settles", func() bool { return open() == clients || open() == maxPerKey })
+	expected.Require(t, open() == clients, "%d of %d keep their connections", open(), clients)
 }

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 // site is a folder in which an operator replaces the file at conf/d, in one way after another.
@@ -154,6 +156,29 @@ func TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole(t *testing.T) {
 			}
 		}
 		w.Close()
+	}
+}
+
+func TestAFinishedTextIsWholeHoweverItIsLinked(t *testing.T) {
+	for name, place := range map[string]func(s *site, file string){
+		"by a hard link":             func(s *site, file string) { s.do(os.Remove(s.path()), os.Link(file, s.path())) },
+		"before its mode is changed": func(s *site, file string) { s.link(file, s.path()); s.do(os.Chmod(file, 0o400)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &site{t: t, top: t.TempDir(), look: func() {}}
+			s.do(os.Mkdir(s.conf(), 0o700))
+			w := Watched{File: File{Path: s.write(s.path(), "first")}}
+			defer w.Close()
+			_, _, _ = w.Read()
+			file := s.write(s.fresh(s.folder()), "whole")
+			s.tick(file)
+			place(s, file)
+			text, state, err := w.Read()
+			if text != "whole" {
+				t.Fatalf("it reads %q: %v", text, err)
+			}
+			expected.Require(t, state == Whole, "it is in state %d", state)
+		})
 	}
 }
 

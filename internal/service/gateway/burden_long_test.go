@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/client/diskindex"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
@@ -96,7 +97,9 @@ func TestATrueReturnBehindFalseOnesIsCheckedForWhoeverAsks(t *testing.T) {
 		must(t, err)
 		truth := lie(t, liar, "1:1", "0:1", 100, payment, 0).Position
 
-		want(t, "what the stream doubts", eventsOf(t, g, "0:1", start, lies+1)[lies].UncheckedReturns, payment)
+		shown := eventsOf(t, g, "0:1", start, lies+1)[lies]
+		want(t, "what the stream doubts", shown.UncheckedReturns, payment)
+		expected.Require(t, shown.Returns == payment, "the stream leaves the true return unchecked")
 		check := func(position uint64) api.CheckedReturn {
 			return read[api.CheckedReturn](t, g, "/v1/returns/%d?wait=1m", position)
 		}

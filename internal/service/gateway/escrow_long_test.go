@@ -240,6 +240,8 @@ func TestATakenSignStopsMessagesOnlyIfADepositStandsBehindIt(t *testing.T) {
 					refused(t, b.payer, "POST", messages, strings.NewReader(file("2")), api.Unavailable, "")
 					time.Sleep(300 * time.Millisecond)
 				}
+				_, _, err := b.payer.Exchange(t.Context(), messages, []byte(file("2")))
+				expected.Require(t, err == nil, "once both keys are lost, a new message gets %v", err)
 				return
 			}
 			for name, what := range map[string]string{"2": "a new message", "0": "a copy of the first"} {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -178,5 +179,7 @@ func TestAGatewayThatKeepsItsFolderKnowsItsTransactionsAfterAKeyIsLost(t *testin
 	for _, c := range cases {
 		want(t, c.what, b.send(t, b.payer, c.message).statuses(), c.status)
 	}
-	want(t, "another debtor's payment", b.send(t, b.payer, strings.Replace(paid, "Ada", "Eve", 1)).statuses(), "PDNG NARR")
+	changed := b.send(t, b.payer, strings.Replace(paid, "Ada", "Eve", 1)).statuses()
+	want(t, "another debtor's payment", changed, "PDNG NARR")
+	expected.Require(t, changed == "RJCT AM05", "another debtor's payment gets %s", changed)
 }

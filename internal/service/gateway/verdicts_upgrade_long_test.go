@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/test/e2e"
 )
@@ -56,6 +57,8 @@ func TestAGatewayOfThePreviousReleaseKeepsToTheSameVerdicts(t *testing.T) {
 	faulty, sound = localFile(t, "SUPPLIERS", "PAID", "1:85", "1:87", "1:86", "1:87")
 	gets("another faulty file at the older", old, faulty, "RJCT DT01")
 	gets("its correction there", old, sound, "PDNG NARR", "ACSC")
+	status := b.send(t, old, faulty).statuses()
+	expected.Require(t, !strings.Contains(status, "ACSC"), "the file that the older has rejected now gets %s", status)
 	gets("that at the newer", newer, sound, "ACSC")
 	gets("the faulty one at the newer", newer, faulty, "ACSC")
 	end := logEnd(t, newer)

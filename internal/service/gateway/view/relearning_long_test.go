@@ -121,12 +121,23 @@ func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer g.History.Close()
+	late, err := history.Open(t.TempDir(), history.Options{Genesis: n.Genesis, Horizon: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer late.Close()
 	var cut atomic.Bool
-	g.Client, err = client.Open(client.Options{Genesis: n.Genesis, Key: key.Private(), Feed: func(news *client.News) error {
+	g.Client, err = client.Open(client.Options{Genesis: n.Genesis, Key: key.Private(), Feed: func(news *client.News) (err error) {
 		if cut.Load() {
 			return nil
 		}
-		return g.History.Append(news)
+		if skipping := *news; news.Cursor.Height > 1 {
+			if news.Cursor.Height == 2 {
+				skipping.Start = new(g.History.Cursor())
+			}
+			err = late.Append(&skipping)
+		}
+		return errors.Join(err, g.History.Append(news))
 	}})
 	if err != nil {
 		t.Fatal(err)
@@ -134,7 +145,7 @@ func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
 	defer g.Client.Close()
 	e2e.Eventually(t, "the present", func() bool {
 		_, known := g.Client.LogTime()
-		return known && !g.IsLearning() && g.History.Cursor().Time > 0
+		return known && !g.IsLearning() && g.History.Cursor().Height > 1
 	})
 	cut.Store(true)
 	if _, err := g.Client.Commit(t.Context(), testnet.Transfer(1, "0:1", "0:2", 1)); err != nil {
@@ -151,15 +162,25 @@ func TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock(t *testing.T) {
 	if placed.LogPosition < given.Position || placed.LogTime < given.Time || placed.Last > g.History.Position() {
 		t.Errorf("after position %d, a period that ends at %d is answered as of %d", given.Position, placed.Last, placed.LogPosition)
 	}
-	t.Run("with a horizon", func(t *testing.T) {
-		period, err := g.Place(t.Context(), Period{Account: ledger.Account{Index: 1}, Before: g.History.Cursor().Time}, call.Floor{})
-		if _, without := g.Page(t.Context(), period, 10); err != nil || without != nil {
-			t.Fatal(err, without)
-		}
+	period, err := g.Place(t.Context(), Period{Account: ledger.Account{Index: 1}, Before: g.History.Cursor().Time}, call.Floor{})
+	if _, without := g.Page(t.Context(), period, 10); err != nil || without != nil {
+		t.Fatal(err, without)
+	}
+	withAHorizon := func(h *history.Store) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		g.Horizon = time.Hour
-		_, err = g.Page(ctx, period, 10)
+		period.After = h.Floor()
+		_, err := (&View{Client: g.Client, History: h, Horizon: time.Hour}).Page(ctx, period, 10)
+		return err
+	}
+	if err := withAHorizon(g.History); err != nil {
+		t.Errorf("with a horizon, the statement gets %v", err)
+	}
+	t.Run("with a horizon and skipped blocks", func(t *testing.T) {
+		err := withAHorizon(late)
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
 		expected.Require(t, err == nil, "the statement gets %v", err)
 	})
 }

@@ -162,10 +162,13 @@ func (v *View) Page(ctx context.Context, p Period, limit int) (api.Statement, er
 }
 
 // readStatement reads a page of an account's statement. With a horizon, the history may have begun in the middle of
-// the log, so the lines' balances are worked out from the account's last verified balance.
+// the log. The lines' balances are then worked out from the account's last verified balance.
 func (v *View) readStatement(ctx context.Context, account ledger.Account, after uint64, limit int) (history.Statement, error) {
 	if v.Horizon == 0 {
 		return v.History.Statement(account.Index, after, limit)
+	}
+	if own, _, known := v.History.OwnAnchors(account.Index); known { // so it need not reach the client, as it cannot once that is shut out
+		return v.History.AnchoredStatement(account.Index, after, limit, own)
 	}
 	anchors, err := v.anchors(ctx, account.Index)
 	if err != nil {

@@ -1,0 +1,153 @@
+//go:build long
+
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
+	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+)
+
+// The tests of this file show known issues, in simulated time.
+
+func TestAGatewayThatStartsOnACopyThatHasDiedRejectsNoPaymentForIt(t *testing.T) {
+	simulate(t, dinars, func(t *testing.T, n simulated) {
+		half := fileWith(t, "bic,account\nHARBNL2A,0:90\n")
+		time.Sleep(10 * time.Second)
+		payer := n.ready(t, 0, gateway.Config{DirectoryFile: half}).Caller
+		status := new(banks).send(t, payer, pacs008(routedCredit(tag("UETR", uuid.NewString())))).statuses()
+		if status != "RJCT AC01" && status != "PDNG NARR" {
+			t.Errorf("it gets %s", status)
+		}
+		expected.Require(t, status == "PDNG NARR", "a payment to a bank in the missing half gets %s", status)
+	})
+}
+
+func TestAGatewayThatIsRestartedInAStallGivesAPeriodThatItHasWhole(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		g := n.ready(t, 0, gateway.Config{})
+		paid := pay(t, g.Caller, transfer(1, "0:1", "1:1", 1))[0]
+		path := "/v1/accounts/0:1/statement?wait=20s&before=" + paid.Time.Add(1).UTC().Format(time.RFC3339Nano)
+		time.Sleep(5 * time.Second)
+		defer n.halt()()
+		time.Sleep(15 * time.Second)
+		want(t, "the lines before the restart", len(read[api.Statement](t, g.Caller, "%s", path).Lines), 1)
+		g.Stop()
+		g.Start()
+		awaitPath(t, g.Caller, "/healthz")
+		answer, text := send(t, g.Caller, "GET", path, nil)
+		if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("it gets %s", text)
+		}
+		expected.Require(t, answer.StatusCode == http.StatusOK, "the statement gets %s", answer.Status)
+	})
+}
+
+func TestAGatewayThatIsLearningSaysWithinTwoSecondsThatItIsCutOff(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		g := n.ready(t, 0, gateway.Config{})
+		pay(t, g.Caller, transfer(1, "0:1", "1:1", 1))
+		g.Stop()
+		g.Delay(time.Second) // so that it is still learning at the cut
+		g.Start()
+		awaitPath(t, g.Caller, "/healthz")
+		defer g.HoldDialled()()
+		began := time.Now()
+		_, text := send(t, g.Caller, "POST", "/v1/transfers?wait=1m", strings.NewReader(`{"transfers":[{"key":"2","from":"0:1","to":"1:1","amount":"1"}]}`))
+		want(t, "whether it says that it is behind", strings.Contains(string(text), "behind"), true)
+		took := time.Since(began)
+		if took > 5*time.Second {
+			t.Errorf("it takes %v", took)
+		}
+		expected.Require(t, took <= 2*time.Second, "it takes %v", took)
+	})
+}
+
+// isTaken sends transfers without waiting for them, and reports whether they are taken.
+func isTaken(t *testing.T, c *api.Caller, body []byte) bool {
+	answer, text := send(t, c, "POST", "/v1/transfers?wait=0s", bytes.NewReader(body))
+	if answer.StatusCode != http.StatusOK && answer.StatusCode != http.StatusTooManyRequests {
+		t.Fatalf("they get %s", text)
+	}
+	return answer.StatusCode == http.StatusOK
+}
+
+// With heights of 1.75 s a transfer waits for four of them, so that much of the load is unanswered at any time.
+func TestAGatewayHasRoomForItsLoadUnderSlowSeals(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		const load, each = 7 * 100_000, 2000
+		c, taken := n.plain(t, 0), 0
+		pay(t, c, transfer(1, "0:1", "1:1", 1))
+		for _, v := range n.Validators {
+			v.Hold()
+		}
+		for first := 2; first < load; first += each {
+			body := []byte(`{"transfers":[`)
+			for key := range each {
+				body = fmt.Appendf(body, `{"key":"%d","from":"0:1","to":"1:1","amount":"1"},`, first+key)
+			}
+			if isTaken(t, c, append(body[:len(body)-1], "]}"...)) {
+				taken += each
+			}
+		}
+		if taken < load*93/100 {
+			t.Errorf("it takes only %d", taken)
+		}
+		expected.Require(t, taken >= load*95/100, "it takes %d of %d", taken, load)
+	})
+}
+
+// The limit is that of TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory. A gateway that is short of CPU keeps bodies as these uploads make it.
+func TestBodiesThatAwaitParsingCountAmongAGatewaysUnansweredWork(t *testing.T) {
+	memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=1000", func(t *testing.T, f *memfleet.Fleet) {
+		n, random := simulated{f}, rand.New(rand.NewPCG(0, 0))
+		second, err := tokens.Add(n.Dir.GatewayGrants(0), "second", tokens.Pay)
+		must(t, err)
+		c := n.plain(t, 0)
+		for _, v := range n.Validators {
+			v.Hold()
+		}
+		before := liveMiB()
+		for full := false; !full; {
+			_, body := floods["references"](random)
+			full = !isTaken(t, c, body)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var sending sync.WaitGroup
+		for i := range 48 {
+			rest, end := io.Pipe()
+			context.AfterFunc(ctx, func() { end.Close() })
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL+"/v1/transfers", io.MultiReader(strings.NewReader(strings.Repeat(" ", 8<<10)), rest))
+			must(t, err)
+			request.ContentLength = 2 << 20
+			request.Header.Set("Authorization", "Bearer "+[]string{c.Token, second}[i%2])
+			sending.Go(func() {
+				if answer, err := c.HTTP.Do(request); err == nil {
+					answer.Body.Close()
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		taken := liveMiB() - before
+		cancel()
+		if sending.Wait(); taken > 190+96 {
+			t.Errorf("they take %d MiB", taken)
+		}
+		expected.Require(t, taken <= 190, "they take %d MiB", taken)
+	})
+}
