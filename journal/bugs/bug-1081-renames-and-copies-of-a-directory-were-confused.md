@@ -25,3 +25,5 @@ A model that tested this wrote the file row by row with `>>`, so that nobody had
 
 **What no fix can tell.** A copy that has died at the end of a row leaves just the file that an operator writes to take banks out, and a restart is the documented way to have that believed. So it is still taken as whole at a start.
 So is a stalled copy on another machine, and one of another user's that has stalled for over a minute. Comparing with the last run's directory would break that way of taking a bank out.
+
+**Expected to fail.** `TestAGatewayThatStartsOnACopyThatHasDiedRejectsNoPaymentForIt` shows the `AC01`.

@@ -26,3 +26,5 @@ Readers take any nonce. JSON memos change theirs only under protocol 5, so that 
 
 **Left.** If every folder is lost with the key, a gateway knows no more than a validator does. This was thought to have no fix. *[The authority now brings taggers back](../taggers-in-escrow.md).*
 What only a memo's text says needs the key too: a memo that was logged without a tag, a payee's reasons, and the details of a payment to this processor.
+
+**Expected to fail.** `TestATxIDThatWasPaidBeforeAnyDepositOutlivesItsKey` shows a `TxId` of 537f0ad that is used again.

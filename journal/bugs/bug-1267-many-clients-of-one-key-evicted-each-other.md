@@ -15,3 +15,5 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 **Left.** The limit itself, which bounds the memory that one key can take. The Go client's page said "any number", and now gives it. The client that loses its connection is not told why, since older programs could not read such a message.
 
 **Tests.** `TestClientsBeyondAKeysLimitDisplaceNeitherItsWriterNorThoseWithin`. `TestConnectionsForOneKeyAreBounded` no longer asks that the oldest be the one to go.
+
+**Expected to fail.** `TestOneKeyCanHaveTwentyClients` shows the limit.

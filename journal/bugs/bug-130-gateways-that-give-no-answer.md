@@ -17,3 +17,4 @@ The other two have no fix that keeps the answers true.
 - **The return of an old payment has no bound in time.** Its verdict depends on every block since the payment, and nothing sealed sums those up. A gateway must either keep a record for each old payment, which a horizon forbids, or read them all.
 
 `TestAConsumerGoesOnAfterSkippedBlocksWithoutEvents` is expected to fail. It shows the 410 after a skipped block.
+So is `TestAGatewayThatIsRestartedInAStallGivesAPeriodThatItHasWhole`, which shows the 503.

@@ -21,3 +21,5 @@ Kubernetes' `..data` is still believed in a tie, unless a write is seen or under
 **Tests.** `TestOnlyATextThatWasFinishedAndThenPutInPlaceIsWhole` has the link that is made at once, and `TestAReadingThatMeetsAPlacingSpoilsNoLaterOne` the race.
 
 **Cost.** A lease on the file for a few microseconds in each second, during which a writer's open waits.
+
+**Expected to fail.** `TestAFinishedTextIsWholeHoweverItIsLinked` shows the hard link and the change of mode.

@@ -37,4 +37,5 @@ That garbage no longer takes a heap beyond 224 MiB, except by half of what must 
 **It still took 540 to 670 MiB** when it fell behind the instant preset's peak, or with `--max-pending` nearly full. [One room for all unanswered work](../a-gateway-in-400-mb.md), and half as much for each entry, now keep those to about 355.
 `TestUnansweredWorkOfAnyKindTakesHalfOfAGatewaysMemory` fails without that. The cost is a 429 where the waits of memos or instant payments are long, and a third more files.
 
-**Still open.** One of two runs that were far behind on memos, with no core to spare, took 396 MiB. No test shows that, since it depends on the machine.
+**Still open.** One of two runs that were far behind on memos, with no core to spare, took 396 MiB. That figure depends on the machine.
+`TestBodiesThatAwaitParsingCountAmongAGatewaysUnansweredWork` is expected to fail, and shows one cause: such bodies come on top of a full room.

@@ -14,6 +14,7 @@ The position is written as the queue of a payer that no network has, so a gatewa
 Delivering at the acceptance cannot tell whether the hold was given before, under another directory.
 
 **What is left.** `after` has no memory. It misses a hold that is accepted more than a quarter of the time limit after it was logged, if a later message was fetched meanwhile. `TestAFetchByPositionGivesAHoldThatIsAcceptedLate` is expected to fail.
+So is `TestACursorKeepsItsUndecidedHoldsAtAGatewayOfThePreviousRelease`, in which a gateway of 5151f1b8 forgets a hold.
 
 **Tried later,** in [a patch](../a-position-waits-for-a-holds-end.patch): such a fetch waits for the hold's end, unless a sound hold behind it has been unanswered for a quarter of the time limit. That test then passed, and a program that only books missed nothing.
 It was undone. The part "misdirected holds" of `TestInstantPayments`, which 5151f1b8 has too, requires that a reader gets past a hold while that is open. With the patch it waited for the whole limit, which is 90 s there.

@@ -11,6 +11,14 @@ Any other paid payment keeps its customer while its account is declared, whereve
 
 **What is left.** The log does not say how a hold was judged that was accepted in JSON, or by a gateway of 5151f1b8. It loses its customer once its account is declared neither by the directory nor by `--settlement-account`.
 
+**Weighed later, and not built.**
+
+| Option | Why not |
+|---|---|
+| The folder remembers former accounts | A gateway with a new folder would deliver other bytes than one with the same flags beside it |
+| An acceptance in JSON gets a gateway's mark in its memo | Its retry at a gateway with another directory, or of 5151f1b8, would be a `conflict` |
+| One entry in the log for each account that has been declared | It would vouch for the account for ever, also once that is a shop's |
+
 **Test.** `TestASettledMessageKeepsItsStatusAndItsDelivery`, and `TestAHoldThatWasAnsweredKeepsItsCustomerOnceItsAccountIsNoLongerDeclared`.
 
 **Cost.** Only a payment that the present directory finds misdirected costs more: one search for its end, and up to 255 keyed hashes for each tagger. Accepting a customer's payment costs one keyed hash.

@@ -26,3 +26,4 @@ Of one processor's 100,000 transfers a second, 50 to 73% were carried. Of four p
 `TestALoadThatTheLogCarriesIsAcceptedAndAnOverloadIsNot` draws other loads and waits.
 
 **At a gateway,** `--max-pending` and stragglers capped the rate. [Both are eased](../a-gateway-in-400-mb.md), and `TestStragglersDoNotLetASlowLogRunDry` passes. With heights of 1.67 s one carried 94%, which still misses 95%.
+`TestAGatewayHasRoomForItsLoadUnderSlowSeals` is expected to fail: of seven seconds of that load, the default `--max-pending` takes 93%.

@@ -100,7 +100,7 @@ func ReadCSV(text []byte, layout Layout, batch int) (*File, error) {
 		return func(ctx context.Context, c *api.Caller, wait time.Duration) error {
 			var rows []*Row
 			for i := start; i < end; i++ {
-				if row := &f.Rows[i]; !row.Final() || row.Status == api.Forgotten {
+				if row := &f.Rows[i]; !row.Final() || row.Status == api.Forgotten && !row.inDoubt {
 					rows = append(rows, row)
 				}
 			}
@@ -149,7 +149,7 @@ func checkReference(text string) error {
 	return client.CheckReference(text)
 }
 
-// lookUp finds no key if the token may not read.
+// lookUp finds no key if the token may not read. It gives a row whose key is forgotten that status.
 func (f *File) lookUp(ctx context.Context, c *api.Caller, wait time.Duration, rows []int) ([]bool, error) {
 	const atOnce = 64 // since the answer for a key that is missing waits for a seal
 	logged := make([]bool, len(rows))
@@ -166,6 +166,11 @@ func (f *File) lookUp(ctx context.Context, c *api.Caller, wait time.Duration, ro
 				}
 				return err
 			})
+			if row := &f.Rows[rows[n]]; isCode(err, api.BeyondHorizon) { // so it is neither sent, nor called unpaid
+				row.Status, row.inDoubt, logged[n] = api.Forgotten, true, true
+				f.answered.Add(1)
+				return nil
+			}
 			if logged[n] = err == nil && result.Status == api.Committed; isCode(err, api.UnknownKey) {
 				return nil
 			}

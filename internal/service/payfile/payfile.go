@@ -86,15 +86,31 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 	if f.Imminent {
 		r.patience.notBefore = time.Now().Add(time.Minute)
 	}
-	if f.timeLimit != 0 {
+	if f.began != nil {
+		r.passBegan = *f.began
+	}
+	for {
+		start := time.Now()
+		if err := r.pass(ctx); err != nil {
+			return err
+		} else if again, err := r.doubtAfterOrder(ctx, time.Since(start)); !again || err != nil {
+			return err
+		}
+	}
+}
+
+// pass gets a result for each row that has none.
+func (r *run) pass(ctx context.Context) error {
+	if r.timeLimit != 0 {
 		return r.payInWaves(ctx)
 	}
-	err := r.finish(ctx, askFor, func(*Row) {}, span{f.first, len(f.Rows)}, span{0, f.first})
-	if len(c.Standbys) == 0 {
+	r.confirming = false
+	err := r.finish(ctx, askFor, func(*Row) {}, span{r.first, len(r.Rows)}, span{0, r.first})
+	if len(r.caller.Standbys) == 0 {
 		return err
 	}
-	if doubted := f.doubtForgotten(); err == nil { // they come last, so that a silent standby holds up no other row
-		f.confirming = true
+	if doubted := r.doubtForgotten(); err == nil { // they come last, so that a silent standby holds up no other row
+		r.confirming = true
 		err = r.finish(ctx, askFor, func(*Row) {}, doubted...)
 	}
 	return err
@@ -103,7 +119,7 @@ func (f *File) Pay(ctx context.Context, c *api.Caller, wait time.Duration) error
 // doubtForgotten takes back the results that need every gateway's word.
 func (f *File) doubtForgotten() (spans []span) {
 	for i := range f.Rows {
-		if f.Rows[i].Status != api.Forgotten {
+		if f.Rows[i].Status != api.Forgotten || f.Rows[i].inDoubt { // a standby without a horizon could pay that one
 			continue
 		}
 		f.Rows[i].Status = api.Pending

@@ -83,6 +83,8 @@ type run struct {
 	underWay int
 	welcome  bool // a gateway has answered for some row
 	orders   orderWatch
+	// passBegan is the log's position as the run began, or as it last found that an order had come.
+	passBegan uint64
 
 	longestPause time.Duration // a longer Retry-After ends the run
 }

@@ -84,8 +84,8 @@ func (w waves) recall(ctx context.Context, rows span) error {
 	return nil
 }
 
-// isNew reports whether this run may have logged a row that is final.
-func (f *File) isNew(row *Row) bool { return f.began == nil || row.Position > *f.began }
+// isNew reports whether this pass may have logged a row that is final.
+func (r *run) isNew(row *Row) bool { return r.began == nil || row.Position > r.passBegan }
 
 // payeesOf returns both that a hold may have to wait for.
 func (w waves) payeesOf(row *Row) (both []*payee) {

@@ -131,6 +131,37 @@ func (r *run) checkForOrder(ctx context.Context) error {
 	return err
 }
 
+// doubtAfterOrder reports whether an order has come during a pass. It then takes back each payment from before that, which may be given up.
+func (r *run) doubtAfterOrder(ctx context.Context, took time.Duration) (again bool, _ error) {
+	if r.began == nil {
+		return false, nil
+	}
+	latest := r.orders.position
+	if took >= quickestOrder {
+		now, _ := catchUp(ctx, r.caller, min(r.patience.wait, quickestOrder)) // or only the rows can show it
+		latest = max(latest, now.Position)
+	}
+	for i := range r.Rows {
+		latest = max(latest, r.Rows[i].Position)
+	}
+	if latest/ledger.PositionStep <= r.passBegan/ledger.PositionStep {
+		return false, nil
+	}
+	for i := range r.Rows {
+		if row := &r.Rows[i]; row.Status == api.Committed && !turnedDown(row.Status, row.Outcome) && row.Position/ledger.PositionStep < latest/ledger.PositionStep {
+			row.Status, row.Position, row.Outcome, again = api.Pending, 0, "", true
+			r.answered.Add(-1)
+		}
+	}
+	if !again {
+		return false, nil
+	}
+	r.passBegan = latest
+	err := r.withhold(ctx, r.caller, r.patience.wait, latest)
+	r.patience.renew()
+	return true, err
+}
+
 // resultFiles returns the files that Save may have written for some names.
 func resultFiles(names []string) (files []string, _ error) {
 	for _, name := range names {

@@ -34,6 +34,7 @@ type forgetful struct {
 	learnt   time.Time    // until when it finds no row of a pain.001
 	run      int          // from the third on, it would pay every row
 	unread   bool         // it cannot read the entries of a pain.001's rows
+	horizon  bool         // it has forgotten the key of each row that is looked up
 }
 
 var rowNumber = regexp.MustCompile(`(?:"key":"|Salary )(\d+)`)
@@ -83,6 +84,9 @@ func (g *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 		var answer any = g.log[row]
 		if g.log[row].Position == 0 {
 			problem := api.Problemf(api.UnknownKey, "it is not logged")
+			if g.horizon {
+				problem = api.Problemf(api.BeyondHorizon, "it may have been logged")
+			}
 			out.WriteHeader(problem.Status)
 			answer = problem
 		}
@@ -162,7 +166,11 @@ func afterAnOrder(t *testing.T, read func(*testing.T, int) *payfile.File, change
 		must(t, os.WriteFile(name, []byte(results), 0o600))
 	}
 	file.Earlier = []string{name}
-	return file, g, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute)
+	c := &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}
+	if g.horizon {
+		c.Standbys = []string{"http://standby"} // which would pay any row that it is sent
+	}
+	return file, g, file.Pay(t.Context(), c, time.Minute)
 }
 
 // A row that looks the same has been paid since, by a run that saved no results.
@@ -191,6 +199,16 @@ func TestNoRowThatMayBeLoggedIsWithheld(t *testing.T) {
 			t.Errorf("the row is %+v, and the log has %v: %v", row, g.log, err)
 		}
 	})
+}
+
+func TestAForgottenRowThatWasTurnedDownHoldsUpNoOther(t *testing.T) {
+	file, g, err := afterAnOrder(t, table, func(g *forgetful, _ *payfile.File, results string) string {
+		g.horizon = true
+		return results
+	})
+	if _, paid := g.log[1]; err != nil || paid || len(g.log) != 2 || file.Rows[1].Status != api.Forgotten || file.Answered() != 3 {
+		t.Errorf("the rows are %+v, and the log has %v: %v", file.Rows, g.log, err)
+	}
 }
 
 func TestNoEditHidesThatARowWasTurnedDown(t *testing.T) {
@@ -273,6 +291,41 @@ func TestARunThatOutlastsADisasterPaysNoRowThatWasTurnedDown(t *testing.T) {
 			for i, row := range file.Rows {
 				if row.Posted() == g.told[i] || file.Answered() != rows {
 					t.Fatalf("seed %d: row %d ends as %+v, and %d are answered", seed, i, row, file.Answered())
+				}
+			}
+		})
+	}
+}
+
+// disasters is a gateway whose log is restarted before some requests that submit rows.
+type disasters struct {
+	*forgetful
+	left int
+}
+
+func (d *disasters) RoundTrip(r *http.Request) (*http.Response, error) {
+	d.Lock()
+	down := d.left > 0 && len(d.log) > 0 && r.URL.Path != api.CatchUpPath && d.IntN(3) == 0
+	if down {
+		d.left--
+		d.restart()
+	}
+	if d.Unlock(); down {
+		time.Sleep(6 * time.Second)
+	}
+	return d.forgetful.RoundTrip(r)
+}
+
+func TestARunThatOutlastsAnOrderCallsNoRowPostedThatWasGivenUp(t *testing.T) {
+	const rows = 40
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			g := &forgetful{Rand: rand.New(rand.NewPCG(seed, 1441)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 1}
+			file := []func(*testing.T, int) *payfile.File{table, routedPayroll}[seed%2](t, rows)
+			must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: &disasters{g, 1 + g.IntN(3)}}}, time.Minute))
+			for i, row := range file.Rows {
+				if row.Posted() != (g.log[i].Outcome == "posted") || row.Posted() && row.Position != g.log[i].Position || file.Answered() != rows {
+					t.Fatalf("seed %d: row %d ends as %+v, and the log has %+v", seed, i, row, g.log[i])
 				}
 			}
 		})
