@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,5 +54,25 @@ func TestOnlyTheVeryRowThatWasTurnedDownIsWithheld(t *testing.T) {
 				must(t, err)
 			}
 		})
+	}
+}
+
+func TestNoEditOfTheResultsHidesThatARowWithoutAKeyWasRejected(t *testing.T) {
+	for _, position := range []uint64{0, 2} {
+		for _, edit := range [][2]string{{"Salary 1", "1"}, {"Salary 1", "Salary 1 paid by hand"}, {"0:85", "1:25"}, {"rejected", "pending"}} {
+			synctest.Test(t, func(t *testing.T) {
+				earlier, file, results := routedPayroll(t, 3), routedPayroll(t, 3), filepath.Join(t.TempDir(), "paid.csv")
+				earlier.Rows[1].Status, earlier.Rows[1].Position, earlier.Rows[1].Outcome = "rejected", position, "AC01"
+				_, err := earlier.Save(results)
+				must(t, err)
+				must(t, os.WriteFile(results, []byte(strings.ReplaceAll(string(earlier.Results()), edit[0], edit[1])), 0o600))
+				g := &forgetful{Rand: rand.New(rand.NewPCG(0, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: 2 * ledger.PositionStep}
+				file.Earlier = []string{results}
+				must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute))
+				if _, paid := g.log[1]; paid || len(g.log) != 2 || file.Rows[1].Status != payfile.Withheld {
+					t.Errorf("after the edit %q of a rejection at %d, the log has %v", edit, position, g.log)
+				}
+			})
+		}
 	}
 }

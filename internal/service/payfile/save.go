@@ -24,7 +24,7 @@ import (
 
 // Save writes the results, and returns where. It destroys nothing that they do not say too.
 func (f *File) Save(name string) (string, error) {
-	_ = f.saveIdentities(name) // without them, only more is withheld
+	_ = f.saveIdentities(name) // without them, rows are recognised by their looks
 	text := f.Results()
 	standing, err := compare(name, text)
 	switch {

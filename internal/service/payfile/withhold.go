@@ -59,14 +59,16 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 	names, err := resultFiles(f.Earlier)
 	refusals, whose := map[rowName]record{}, identities{}
 	for _, name := range f.Earlier {
-		_, _ = whose.read(name) // or only more is withheld
+		_, _ = whose.read(name) // or rows are recognised by their looks
 	}
 	for _, name := range names {
 		err = cmp.Or(err, readRefusals(name, position, whose, refusals))
 	}
 	if err != nil {
 		return fmt.Errorf("the log has been restarted, so earlier results must be read before anything is submitted: %w", err)
-	} else if len(refusals) == 0 {
+	}
+	identified := whose.before(position)
+	if len(refusals)+len(identified) == 0 {
 		return nil
 	}
 	var doubted []int
@@ -76,7 +78,7 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 	_ = readRecords(bytes.NewReader(f.Results()), func(r record) { // memory cannot fail
 		byKey, byPayment := rows.names(&r)
 		if i >= 0 && !f.Rows[i].Final() {
-			if refusal := cmp.Or(refusals[rowName{identity: f.Rows[i].Key}], refusals[byKey], refusals[byPayment]); refusal.status != "" {
+			if refusal := cmp.Or(refusals[rowName{identity: f.Rows[i].Key}], refusals[byKey], refusals[byPayment], identified[f.Rows[i].Key]); refusal.status != "" {
 				doubted, why = append(doubted, i), append(why, refusal)
 			}
 		}
@@ -200,7 +202,7 @@ func readRefusals(name string, now uint64, whose identities, refusals map[rowNam
 		}
 		switch {
 		case !turnedDown(r.status, r.outcome) || r.position/ledger.PositionStep >= now/ledger.PositionStep:
-		case r.key == "" && len(whose[r.position]) > 0:
+		case r.key == "" && r.position != 0 && len(whose[r.position]) > 0:
 			for _, identity := range whose[r.position] {
 				refusals[rowName{identity: identity}] = r
 			}

@@ -38,14 +38,17 @@ type Clients struct {
 	wanted   chan struct{}
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+
+	failed  chan struct{}
+	failure error // set before failed is closed
 }
 
 // Start calls open whenever a deputy is needed. That must give a client with a horizon.
 func Start(own *client.Client, open func() (*client.Client, error), log *slog.Logger) *Clients {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Clients{own: own, open: open, log: log, wanted: make(chan struct{}, 1), stop: stop}
+	c := &Clients{own: own, open: open, log: log, wanted: make(chan struct{}, 1), stop: stop, failed: make(chan struct{})}
 	c.running.Go(func() {
-		for ctx.Err() == nil {
+		for ctx.Err() == nil && c.failure == nil {
 			select {
 			case <-c.wanted:
 				c.serve(ctx)
@@ -61,6 +64,13 @@ func (c *Clients) Stop() {
 	c.stop()
 	c.running.Wait()
 }
+
+// Failed is closed once a deputy has found that the log lacks what it may have answered from. The gateway must then end,
+// since its own client has not seen those blocks, and would go on.
+func (c *Clients) Failed() <-chan struct{} { return c.failed }
+
+// Failure says why, or is nil. Call it only after Stop.
+func (c *Clients) Failure() error { return c.failure }
 
 // Answered returns the last position that has been given out here. The gateway's reads must not be of an earlier one.
 func (c *Clients) Answered() uint64 {
@@ -106,17 +116,43 @@ func (c *Clients) serve(ctx context.Context) {
 	deputy, err := c.open()
 	if err == nil {
 		c.log.Info("taking fresh dated keys while the older keys are learnt")
-		c.deputy.Store(deputy)
-		// The own client stops learning at the block that was new when it began, which may be long ago.
-		await(ctx, func() bool {
-			return !c.learning() && c.own.Progress().Time >= deputy.Progress().Time-int64(time.Second)
-		})
-		c.deputy.Store(nil)
-		err = deputy.Close()
+		err = c.keep(ctx, deputy)
 	}
-	if err != nil {
+	if isOfAnotherLog(err) {
+		c.failure = err
+		close(c.failed)
+	} else if err != nil {
 		c.log.Warn("dated keys had to wait until all keys were learnt", "error", err)
 	}
+}
+
+func isOfAnotherLog(err error) bool {
+	return errors.Is(err, client.ErrContradicted) || errors.Is(err, client.ErrFalseLog)
+}
+
+// keep gives a deputy work until it is relieved, and closes it once the gateway's own client stands for all that it has answered.
+func (c *Clients) keep(ctx context.Context, deputy *client.Client) error {
+	stopped := func() bool {
+		select {
+		case <-deputy.Done():
+			return true
+		default:
+			return false
+		}
+	}
+	before := c.Answered()
+	c.deputy.Store(deputy)
+	// The own client stops learning at the block that was new when it began, which may be long ago.
+	await(ctx, func() bool {
+		return !c.learning() && c.own.Progress().Time >= deputy.Progress().Time-int64(time.Second) || stopped() && isOfAnotherLog(deputy.Close())
+	})
+	c.deputy.Store(nil)
+	if c.Answered() > before {
+		await(ctx, func() bool { return c.own.Progress().Position >= c.Answered() || stopped() })
+		reached := c.own.Progress().Time // of the same log only if the deputy gets there too
+		await(ctx, func() bool { return deputy.Progress().Time >= reached || stopped() })
+	}
+	return deputy.Close()
 }
 
 func mustWait(e ledger.Entry) bool {

@@ -64,6 +64,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) (err error) {
 	select {
 	case err = <-failed:
 	case <-s.View.Client.Done():
+	case <-s.View.Writers.Failed():
 	case <-ctx.Done():
 	}
 	stopping := call.Stopping()
