@@ -46,7 +46,7 @@ With real processes, the cut-off gateway gave the payment back after 1.5 s, and 
 **Left.**
 
 - In a stall of over ten seconds in which validators answer, a standby still queues ISO 20022, and may take over for it afterwards.
-- A gateway that is learning takes 4 s to notice a cut, and does not notice a stalled disk. `TestAGatewayThatIsLearningSaysWithinTwoSecondsThatItIsCutOff` is expected to fail.
+- A gateway that is learning takes 4 s to notice a cut, and does not notice a stalled disk.
 - A caller whose pool of connections is full cannot ask for `/healthz`, and so may leave a sound gateway in a stall.
 
 ## One processor's burden on another

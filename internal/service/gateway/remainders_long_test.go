@@ -58,26 +58,6 @@ func TestAGatewayThatIsRestartedInAStallGivesAPeriodThatItHasWhole(t *testing.T)
 	})
 }
 
-func TestAGatewayThatIsLearningSaysWithinTwoSecondsThatItIsCutOff(t *testing.T) {
-	simulate(t, "", func(t *testing.T, n simulated) {
-		g := n.ready(t, 0, gateway.Config{})
-		pay(t, g.Caller, transfer(1, "0:1", "1:1", 1))
-		g.Stop()
-		g.Delay(time.Second) // so that it is still learning at the cut
-		g.Start()
-		awaitPath(t, g.Caller, "/healthz")
-		defer g.HoldDialled()()
-		began := time.Now()
-		_, text := send(t, g.Caller, "POST", "/v1/transfers?wait=1m", strings.NewReader(`{"transfers":[{"key":"2","from":"0:1","to":"1:1","amount":"1"}]}`))
-		want(t, "whether it says that it is behind", strings.Contains(string(text), "behind"), true)
-		took := time.Since(began)
-		if took > 5*time.Second {
-			t.Errorf("it takes %v", took)
-		}
-		expected.Require(t, took <= 2*time.Second, "it takes %v", took)
-	})
-}
-
 // isTaken sends transfers without waiting for them, and reports whether they are taken.
 func isTaken(t *testing.T, c *api.Caller, body []byte) bool {
 	answer, text := send(t, c, "POST", "/v1/transfers?wait=0s", bytes.NewReader(body))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/deputy"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -48,8 +50,13 @@ func TestADeputyThatHasAnsweredFromALostBlockEndsItsGateway(t *testing.T) {
 				release := sync.OnceFunc(func() { close(index.released) })
 				defer release()
 				own := f.Client(0, client.Options{Index: index})
+				key, err := config.LoadKey(f.Dir.ProcessorKey(0))
+				if err != nil {
+					t.Fatal(err)
+				}
 				clients := deputy.Start(own, func() (*client.Client, error) {
-					return f.Client(0, client.Options{Horizon: deputy.Horizon}), nil
+					dial := f.HTTP.Transport.(*http.Transport).DialContext
+					return client.Open(client.Options{Genesis: f.Genesis, Key: key.Private(), Dial: dial, Horizon: deputy.Horizon})
 				}, slog.New(slog.DiscardHandler))
 				defer clients.Stop()
 				time.Sleep(5 * time.Second)
