@@ -80,12 +80,13 @@ type submission struct {
 	memory int64 // for its texts
 	at     time.Time
 	of     *Backlog
+	by     *commitment // nil unless it is of a Commit
 	answer func(index int, result Result)
 	quiet  bool // beside others that are not
 }
 
-func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
-	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
+func (b *inbox) put(now time.Time, of *Backlog, by *commitment, entries []ledger.Entry, answer func(int, Result)) error {
+	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), by: by, answer: answer}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err := b.accept(&s); err != nil {
@@ -97,8 +98,8 @@ func (b *inbox) put(now time.Time, of *Backlog, entries []ledger.Entry, answer f
 
 // putPrepared accepts entries, and puts them in the mail once they have been finished, so that a refusal costs none of that work.
 // AtOnce may finish them. Otherwise later must, on a goroutine of its own, or else have them answered.
-func (b *inbox) putPrepared(now time.Time, of *Backlog, entries []ledger.Entry, answer func(int, Result), atOnce, later func() bool) error {
-	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), answer: answer}
+func (b *inbox) putPrepared(now time.Time, of *Backlog, by *commitment, entries []ledger.Entry, answer func(int, Result), atOnce, later func() bool) error {
+	s := submission{count: len(entries), bulk: bulkOf(entries), memory: memoryForTexts(entries), at: now, of: cmp.Or(of, &b.shared), by: by, answer: answer}
 	b.mu.Lock()
 	err := b.accept(&s)
 	if err == nil {

@@ -15,7 +15,7 @@ func TestOnlyABacklogThatIsBothLargeAndLateRefusesMore(t *testing.T) {
 	now := time.Unix(1000, 0)
 	submit := func(when string, count int, want error) {
 		t.Helper()
-		if err := l.inbox.put(now, nil, make([]ledger.Entry, count), func(int, Result) {}); !errors.Is(err, want) {
+		if err := l.inbox.put(now, nil, nil, make([]ledger.Entry, count), func(int, Result) {}); !errors.Is(err, want) {
 			t.Fatalf("%s: %v, and not %v", when, err, want)
 		}
 		for _, s := range l.inbox.swap(mail{}).submissions {

@@ -46,7 +46,7 @@ type conflict struct {
 	Result
 }
 
-func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer func(int, Result)) error {
+func (c *Client) submitWithMemos(of *Backlog, by *commitment, entries []ledger.Entry, answer func(int, Result)) error {
 	if _, err := c.OwnMemoKeys(); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (c *Client) submitWithMemos(of *Backlog, entries []ledger.Entry, answer fun
 	if err := writer.CheckEntries(c.options.Processor, sent); err != nil {
 		return fmt.Errorf("%w, counting the %d that encryption adds to each", err, MemoOverhead)
 	}
-	return c.inbox.putPrepared(c.clock.now(), of, sent, s.hear, func() bool {
+	return c.inbox.putPrepared(c.clock.now(), of, by, sent, s.hear, func() bool {
 		s.given = slices.Clone(entries)
 		return s.encryptAll(atOnce(), sent) == nil
 	}, func() bool { return s.encryptLater(sent) })

@@ -107,14 +107,14 @@ func TestPendingMemosAreBoundedInBytes(t *testing.T) {
 	memos := slices.Repeat([]ledger.Entry{{Memo: ledger.Memo(make([]byte, 1<<10))}}, 1<<10)
 	for i, want := range []int{16, 16, 0} {
 		taken := 0
-		for taken < 100 && !errors.Is(b.put(time.Time{}, &backlogs[i], memos, nil), ErrOverloaded) {
+		for taken < 100 && !errors.Is(b.put(time.Time{}, &backlogs[i], nil, memos, nil), ErrOverloaded) {
 			taken++
 		}
-		if err := b.put(time.Time{}, &backlogs[i], make([]ledger.Entry, 1), nil); taken != want || err != nil {
+		if err := b.put(time.Time{}, &backlogs[i], nil, make([]ledger.Entry, 1), nil); taken != want || err != nil {
 			t.Errorf("backlog %d took %d MiB, and then a plain entry got %v", i, taken, err)
 		}
 	}
-	if err := b.put(time.Time{}, &backlogs[2], memos[:1], nil); err != nil {
+	if err := b.put(time.Time{}, &backlogs[2], nil, memos[:1], nil); err != nil {
 		t.Errorf("others' memos shut out a single one: %v", err)
 	}
 }

@@ -106,7 +106,7 @@ func TestTheRoomForMemosFollowsTheQuotaAndTheTransitWithinLimits(t *testing.T) {
 func TestARefusedSubmissionIsNotPrepared(t *testing.T) {
 	b := inbox{most: 1}
 	prepare := func() bool { t.Error("it is prepared"); return true }
-	if err := b.putPrepared(time.Time{}, nil, make([]ledger.Entry, 2), nil, prepare, prepare); !errors.Is(err, ErrOverloaded) {
+	if err := b.putPrepared(time.Time{}, nil, nil, make([]ledger.Entry, 2), nil, prepare, prepare); !errors.Is(err, ErrOverloaded) {
 		t.Errorf("it gets %v", err)
 	}
 }

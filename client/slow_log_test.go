@@ -27,7 +27,7 @@ func TestALogThatIsSlowAndKeepsUpIsGivenTheWholeLoad(t *testing.T) {
 					}
 				}
 				l.answer(nil)
-				if err := l.inbox.put(now, nil, entries, func(int, Result) {}); err != nil && !errors.Is(err, ErrOverloaded) {
+				if err := l.inbox.put(now, nil, nil, entries, func(int, Result) {}); err != nil && !errors.Is(err, ErrOverloaded) {
 					t.Fatal(err)
 				}
 				for _, s := range l.inbox.swap(mail{}).submissions {

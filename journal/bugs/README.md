@@ -559,3 +559,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1442: one forgotten rejection kept `pay` from paying a file's lost rows](bug-1442-a-forgotten-rejection-stopped-pay.md)
 - [1443: results that a spreadsheet had saved let `pay` pay a rejected row](bug-1443-resaved-results-paid-a-rejected-row.md)
 - [1444: a gateway went on after its deputy had paid in a lost block](bug-1444-a-deputy-kept-a-lost-log-to-itself.md)
+- [1445: a gateway ignored an order that lacked a change of operators](bug-1445-a-gateway-ignored-an-order.md)
+- [1446: after an order, a gateway that had been cut off paid a rejected key](bug-1446-a-cut-off-gateway-paid-a-rejected-key.md)

@@ -15,9 +15,13 @@ import (
 // restart has the fleet go on from a height under a restart order.
 func (w *world) restart(height uint64) proof.Trust {
 	restarted, order := w.Restarted(height)
+	w.goOnAs(restarted)
+	return order
+}
+
+func (w *world) goOnAs(restarted *testnet.Sealer) {
 	*w.Sealer = *restarted
 	w.Start = w.now.Add(-time.Duration(w.State.Epoch().Round) * round)
-	return order
 }
 
 func eachWriter(t *testing.T, test func(t *testing.T, w *world, horizon func(*Config))) {
@@ -85,6 +89,28 @@ func TestAWriterThatHasSeenBlocksThatAreGivenUpStops(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Former operators' keys have approved the order, but the present validators have sealed under it.
+func TestAWriterThatHasSeenALostChangeOfOperatorsStops(t *testing.T) {
+	for _, since := range []time.Duration{0, time.Minute} {
+		eachWriter(t, func(t *testing.T, w *world, horizon func(*Config)) {
+			var seal *proof.Sealed
+			w.run(time.Second)
+			restarted, _ := w.Restarted(w.State.Height())
+			running, stopped := w.start(horizon), w.start(horizon, keepingOnly(&seal))
+			w.enact(&ledger.Amendment{Threshold: w.State.Roster().Threshold + 1})
+			w.run(10 * time.Second)
+			w.stop(stopped)
+			w.goOnAs(restarted)
+			w.run(since)
+			for _, u := range []*user{running, w.start(horizon, keepingOnly(&seal), knowing(stopped))} {
+				if w.until("it stops", func() bool { return u.fatal != nil }); !strings.Contains(u.fatal.Error(), "restarted the log after position") {
+					t.Errorf("after %v, it ends with %v", since, u.fatal)
+				}
+			}
+		})
+	}
 }
 
 // The folder has no seal, so no roster shows that the order gives up its header.

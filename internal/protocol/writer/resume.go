@@ -127,8 +127,14 @@ func (w *Writer) noteTaken() (learnt bool) {
 
 func (w *Writer) stopAstray() {
 	w.witness.Review() // which comes first if a restart order is the reason
-	w.env.Stop(fmt.Errorf("%w: a later fleet's log does not have header %d, so answers since the client started may be wrong",
-		ErrFalseLog, w.taken.Height))
+	otherwise := ""
+	for ordered := range w.head.Newest().Orders() { // an order that follows not all of this log's amendments looks the same
+		if order := ordered.Order(); w.taken.Height > order.Height && w.taken.Position < ordered.Skipped() {
+			otherwise = fmt.Sprintf("; or operators have restarted the log after position %d, and what was committed from there to %d is lost", order.Position, w.taken.Position)
+		}
+	}
+	w.env.Stop(fmt.Errorf("%w: a later fleet's log does not have header %d, so answers since the client started may be wrong%s",
+		ErrFalseLog, w.taken.Height, otherwise))
 }
 
 // stepTrace begins to follow once the blocks that retired keys have sealed can be told from false ones.

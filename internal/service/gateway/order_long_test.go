@@ -71,3 +71,49 @@ func TestFlowsStandAfterTwoOrdersWithNoEntryBetween(t *testing.T) {
 		want(t, "the pairs", len(read[api.Settlement](t, authority, "/v1/settlement?to=%s", end).Pairs), 1)
 	})
 }
+
+// The main gateway is cut off while it has the copies. Each is rejected at the standby, and an order gives that up.
+func TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder(t *testing.T) {
+	for _, cutFor := range []time.Duration{0, 15 * time.Second} { // a gateway that knows that it is behind keeps memos and messages elsewhere
+		t.Run(fmt.Sprint(cutFor), func(t *testing.T) {
+			simulate(t, "--currency=TND:3 --time-limit=90s", func(t *testing.T, n simulated) {
+				b, main, standby := new(banks), n.ready(t, 0, gateway.Config{}), n.ready(t, 0, gateway.Config{Standby: true})
+				want(t, "a first file", b.send(t, main.Caller, smallFile("M", "P", "E")).statuses(), "ACSC")
+				main.Unreach(n.Validators...)
+				var backups []string
+				for _, v := range n.Validators {
+					backups = append(backups, v.BackUp())
+				}
+				for _, v := range n.Validators {
+					v.Start()
+				}
+				time.Sleep(cutFor)
+				n.HTTP.CloseIdleConnections()
+				copies := []api.Transfer{transfer(1, "0:1", "1:1", 1), withMemo(transfer(2, "0:1", "1:1", 1), "March")}
+				for _, one := range copies {
+					must(t, main.Caller.Post(t.Context(), "/v1/transfers?wait=1s", api.Transfers{Transfers: []api.Transfer{one}}, new(api.Results)))
+				}
+				report, _ := b.exchange(t, main.Caller, messages+"?wait=1s", []byte(smallFile("N", "P", "E")))
+				want(t, "a second file", report.statuses(), "PDNG")
+				pay(t, standby.Caller, transfer(3, "0:1", "1:2", opening))
+				for _, result := range pay(t, standby.Caller, copies...) {
+					want(t, "the standby's answer", result.Outcome, ledger.InsufficientFunds.String())
+				}
+				standby.Stop()
+				for i, v := range n.Validators {
+					v.Restore(backups[i])
+				}
+				leftOut := n.RestartLog().Roster.Skipped()
+				main.Unreach()
+				awaitPath(t, main.Caller, "/readyz")
+				time.Sleep(20 * time.Second)
+				for _, e := range n.audit(t, read[api.Health](t, main.Caller, "/v1/status").Position) {
+					if e.Position > leftOut {
+						t.Errorf("%s pays %d since the order", e.From, e.Amount)
+					}
+				}
+				want(t, "whether a key that is sent again is paid", pay(t, main.Caller, copies[0])[0].Posted(), true)
+			})
+		})
+	}
+}

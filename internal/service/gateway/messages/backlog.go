@@ -58,6 +58,7 @@ type queued struct {
 	data    []byte
 	now     time.Time
 	waiting []int
+	under   canon.Hash // the log's incarnation when it came
 }
 
 // queuedName lets a token queue only one copy of a message.
@@ -67,7 +68,7 @@ type queuedName struct {
 }
 
 // queue takes a message again once the gateway has caught up, as of the same time, unless its token has been revoked by then. Until
-// then it counts against that token. If there is no room, PDNG stands.
+// then it counts against that token. If there is no room, PDNG stands. So it does after a restart order, which may have given up another gateway's rejection.
 func (s *Service) queue(q *queued) {
 	who, size := admission.ShareOf(q.request), int64(len(q.data)+requestBytes)
 	name := queuedName{who, canon.Sum("queued-message", q.data, fmt.Append(nil, q.waiting))}
@@ -94,6 +95,8 @@ func (s *Service) queue(q *queued) {
 func (s *Service) retake(ctx context.Context, q *queued) (again bool) {
 	if err := s.Client.AwaitPresentMemoKeys(ctx); err != nil {
 		return !errors.Is(err, client.ErrClosed)
+	} else if s.Client.Roster().Incarnation() != q.under {
+		return false
 	}
 	message, err := s.parse(ctx, admission.ShareOf(q.request), q.data, q.now)
 	if err == nil {

@@ -176,7 +176,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 	if err != nil {
 		return nil, err
 	}
-	began := time.Now()
+	began, under := time.Now(), s.Client.Roster().Incarnation()
 	message, err := s.parse(ctx, who, data, now)
 	if err == nil && !in.OnlyLogged && s.awaitRows(ctx, message) {
 		now = now.Add(time.Since(began))
@@ -210,7 +210,7 @@ func (s *Service) SubmitMessage(ctx context.Context, in *messageInput) (*xmlAnsw
 		return nil, err
 	}
 	if len(x.postponed) > 0 {
-		s.queue(&queued{in.Request, x.text, now, x.postponed})
+		s.queue(&queued{in.Request, x.text, now, x.postponed, under})
 	}
 	return s.report(in.Request, message, x.statuses, inTime), nil
 }

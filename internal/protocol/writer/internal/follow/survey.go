@@ -136,7 +136,20 @@ func (s *Survey) isNews(roster *ledger.Roster) bool {
 	if begins(newest.Amendments, roster.Amendments) {
 		return false
 	}
-	return roster.DescendsFrom(newest) || explains(roster, newest) && !explains(newest, roster) && sameOperators(roster.Common(newest), newest)
+	return roster.DescendsFrom(newest) || explains(roster, newest) && !explains(newest, roster) &&
+		(sameOperators(roster.Common(newest), newest) || needsHonestVotes(roster, newest))
+}
+
+// needsHonestVotes reports whether no seal under a roster can be made without an honest member of another's fleet. Then it does not
+// matter whose keys have approved it.
+func needsHonestVotes(roster, of *ledger.Roster) bool {
+	shared := 0
+	for _, id := range roster.Fleet {
+		if of.Has(id) && of.Validators[id].VoteKey == roster.Validators[id].VoteKey {
+			shared++
+		}
+	}
+	return len(roster.Fleet)-shared+min(shared, ledger.Faults(len(of.Fleet))) < ledger.Quorum(len(roster.Fleet))
 }
 
 // sameOperators reports whether the keys that can amend one roster are those that can amend the other.

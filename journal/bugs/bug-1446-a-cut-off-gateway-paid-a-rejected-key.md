@@ -1,0 +1,18 @@
+# 1446: after an order, a gateway that had been cut off paid a rejected key
+
+Date: 2027-01-10. Commit: be49c5a3. Status: current.
+
+**Found by** a model that tested the clients on real processes. A caller left a transfer with a gateway that was cut off, and turned to the standby, which rejected it. The bill was paid under a new key, and an order gave up both.
+The first gateway then submitted its copy, which was posted beside the replacement.
+
+**Cause.** [An order frees rejected keys](bug-807-restart-order-pays-a-rejected-key.md), and a client went on with all that was pending. It cannot tell a cut from a stall, nor whether the order has given anything up.
+
+**Fix.** At an order, the client withdraws each `Commit` with transfers that came before it, and whose caller waits no longer. The gateway drops the messages in its queue. A caller that still waits has asked no standby, so its entries go on.
+
+**Also considered.** Withdrawing all entries would end a waiting `Commit` with `ErrPending`, and a `Submit` too, which programs do not expect.
+
+**What is left.** `Submit` has no wait, so its entries go on. So does a request that a gateway reads only after the order, as when it was frozen, and one at a gateway of 5151f1b8.
+
+**Test.** `TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder` has a transfer, a memo and a message, and failed without the fix.
+
+**Cost.** A transfer that was answered `pending` before an order must be sent again, as after a gateway's restart.
