@@ -28,3 +28,4 @@ Readers take any nonce. JSON memos change theirs only under protocol 5, so that 
 What only a memo's text says needs the key too: a memo that was logged without a tag, a payee's reasons, and the details of a payment to this processor.
 
 **Expected to fail.** `TestATxIDThatWasPaidBeforeAnyDepositOutlivesItsKey` shows a `TxId` of 537f0ad that is used again.
+The authority deposits nothing, and may lose its own key. `TestATxIdWhoseTaggerIsLostForGoodIsNotPaidAgain` shows a second payment under a `TxId` whose tagger has not come back.

@@ -61,6 +61,23 @@ func TestALaterRejectionOfAForgottenTxIdIsNotThatOfItsPayment(t *testing.T) {
 	want(t, "one by the UETR", b.send(t, b.payer, pacs028(t, tag("OrgnlUETR", uetr))).statuses(), "ACSC")
 }
 
+func TestATxIdWhoseTaggerIsLostForGoodIsNotPaidAgain(t *testing.T) {
+	t.Parallel()
+	b := startBanks(t, "--epoch=3s")
+	position := b.begin(t, b.payer, pacs008(credit(1, tag("TxId", "A"), "1", "")))
+	resolve(t, b.payee, answerTo(position, position, "accept"))
+	b.Kill(&b.Authority.Process)
+	b.Gateways[0].Command = append(b.Gateways[0].Command, "--forget-lost-identifiers")
+	b.loseAll(t)
+	second, status := pacs008(credit(2, tag("TxId", "A"), "2", "")), ""
+	e2e.Eventually(t, "a status, or a hold", func() bool {
+		report, _ := b.exchange(t, b.payer, messages+"?wait=1s", []byte(second))
+		status = report.statuses()
+		return status != "PDNG" || report.position() != 0
+	})
+	expected.Require(t, status == "RJCT AM05" || status == "PDNG NARR", "another payment under that TxId is logged, and has the status %s", status)
+}
+
 func TestIdentifiersOutliveAKeyThatIsLostWithEveryFolder(t *testing.T) {
 	t.Parallel()
 	b := startBanks(t, "--epoch=3s")
