@@ -561,3 +561,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1444: a gateway went on after its deputy had paid in a lost block](bug-1444-a-deputy-kept-a-lost-log-to-itself.md)
 - [1445: a gateway ignored an order that lacked a change of operators](bug-1445-a-gateway-ignored-an-order.md)
 - [1446: after an order, a gateway that had been cut off paid a rejected key](bug-1446-a-cut-off-gateway-paid-a-rejected-key.md)
+- [1447: `pay` withheld a corrected row long after an order](bug-1447-pay-withheld-a-row-long-after-an-order.md)

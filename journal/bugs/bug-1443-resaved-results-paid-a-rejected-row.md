@@ -15,3 +15,5 @@ Date: 2027-01-10. Commit: afa3d460. Status: current.
 **Test.** `TestNoEditOfTheResultsHidesThatARowWithoutAKeyWasRejected` failed without the fix.
 
 **Cost.** None.
+
+**Expected to fail.** `TestNoEditOfOldResultsHidesThatARowWithoutAKeyWasRejected` shows the row that is paid for results of 5151f1b8.

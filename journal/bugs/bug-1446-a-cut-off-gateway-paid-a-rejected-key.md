@@ -16,3 +16,5 @@ The first gateway then submitted its copy, which was posted beside the replaceme
 **Test.** `TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder` has a transfer, a memo and a message, and failed without the fix.
 
 **Cost.** A transfer that was answered `pending` before an order must be sent again, as after a gateway's restart.
+
+**Expected to fail.** `TestNoCopyThatWasGivenToSubmitIsPaidAfterAnOrderHasFreedItsRejectedKey` shows the entry of a `Submit` that is logged.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/chain"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -111,6 +112,23 @@ func TestAWriterThatHasSeenALostChangeOfOperatorsStops(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriterThatHasSeenALostChangeOfOperatorsStopsThoughTheFleetIsReplaced(t *testing.T) {
+	w := newWorld(t, testnet.Shape{Protocol: ledger.LatestProtocol})
+	w.run(time.Second)
+	var seal *proof.Sealed
+	restarted, order := w.Restarted(w.State.Height())
+	stopped := w.start(keepingOnly(&seal))
+	w.enact(&ledger.Amendment{Threshold: w.State.Roster().Threshold + 1})
+	w.run(time.Second)
+	w.stop(stopped)
+	w.goOnAs(restarted)
+	w.run(time.Second)
+	w.change(w.Network.NewVoteKeys(order.Roster, 100))
+	u := w.start(keepingOnly(&seal), knowing(stopped))
+	w.run(45 * time.Second)
+	expected.Require(t, u.fatal != nil, "after 45 s its error is %v", u.fatal)
 }
 
 // The folder has no seal, so no roster shows that the order gives up its header.

@@ -8,19 +8,25 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
 
+	"github.com/tidewater-ledger/tidewater/client"
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/memfleet"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/tokens"
+	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
 // The tests of this file show known issues, in simulated time.
@@ -55,6 +61,43 @@ func TestAGatewayThatIsRestartedInAStallGivesAPeriodThatItHasWhole(t *testing.T)
 			t.Errorf("it gets %s", text)
 		}
 		expected.Require(t, answer.StatusCode == http.StatusOK, "the statement gets %s", answer.Status)
+	})
+}
+
+func TestNoCopyThatWasGivenToSubmitIsPaidAfterAnOrderHasFreedItsRejectedKey(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		key, err := config.LoadKey(n.Dir.ProcessorKey(0))
+		must(t, err)
+		var cut, paid atomic.Bool
+		main, err := client.Open(client.Options{Genesis: n.Genesis, Key: key.Private(), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if cut.Load() {
+				return nil, net.ErrClosed
+			}
+			return n.HTTP.Transport.(*http.Transport).DialContext(ctx, network, address)
+		}})
+		must(t, err)
+		defer main.Close()
+		must(t, main.Acquire(t.Context()))
+		cut.Store(true)
+		var backups []string
+		for _, v := range n.Validators {
+			backups = append(backups, v.BackUp())
+		}
+		for _, v := range n.Validators {
+			v.Start()
+		}
+		must(t, main.Submit([]ledger.Entry{testnet.Transfer(1, "0:1", "1:1", 1)}, func(_ int, r client.Result) { paid.Store(r.Status == client.Committed) }))
+		standby := n.ready(t, 0, gateway.Config{Standby: true})
+		pay(t, standby.Caller, transfer(2, "0:1", "1:2", opening))
+		want(t, "the standby's answer", pay(t, standby.Caller, transfer(1, "0:1", "1:1", 1))[0].Outcome, ledger.InsufficientFunds.String())
+		standby.Stop()
+		for i, v := range n.Validators {
+			v.Restore(backups[i])
+		}
+		n.RestartLog()
+		cut.Store(false)
+		time.Sleep(30 * time.Second)
+		expected.Require(t, !paid.Load(), "whether the copy is logged: %t", paid.Load())
 	})
 }
 

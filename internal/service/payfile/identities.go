@@ -2,6 +2,7 @@ package payfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -20,8 +21,16 @@ import (
 const identitiesSuffix = ".ids"
 
 // identities has those of the rows that were turned down at each position. No position is used twice, even after a restart order.
-// Zero has the rejections that a gateway gave without one.
+// A refusal that came without one is under the stepOf its run, both by its identity and by its looks.
 type identities map[uint64][]ledger.Key
+
+// stepOf returns a position that no entry has, and that is the same from one order until the next.
+func stepOf(position uint64) uint64 { return position - position%ledger.PositionStep }
+
+// isRecent reports whether a refusal without a position is known to have come since the last order, and none like it before.
+func (all identities) isRecent(r *record, now uint64, earlier map[ledger.Key]record) bool {
+	return r.looks != (ledger.Key{}) && earlier[r.looks].status == "" && slices.Contains(all[stepOf(now)], r.looks)
+}
 
 func appendIdentity(text []byte, position uint64, identity ledger.Key) []byte {
 	line := fmt.Appendf(nil, "%d %x", position, identity[:])
@@ -64,11 +73,29 @@ func (f *File) saveIdentities(results string) error {
 	known := identities{}
 	text, err := known.read(results)
 	var added []byte
-	for i := range f.Rows {
-		r := &f.Rows[i]
-		if r.keyless && r.Status != Withheld && r.Status != api.Conflict && turnedDown(r.Status, r.Outcome) && !slices.Contains(known[r.Position], r.Key) {
-			added = appendIdentity(added, r.Position, r.Key)
+	add := func(position uint64, identity ledger.Key) {
+		if !slices.Contains(known[position], identity) {
+			added = appendIdentity(added, position, identity)
 		}
+	}
+	var since uint64
+	if f.began != nil {
+		since = stepOf(*f.began)
+	}
+	unplaced := false
+	for i := range f.Rows {
+		if r := &f.Rows[i]; r.keyless && r.Status != Withheld && turnedDown(r.Status, r.Outcome) {
+			if unplaced = unplaced || r.Position == 0; r.Status != api.Conflict {
+				add(cmp.Or(r.Position, since), r.Key)
+			}
+		}
+	}
+	if unplaced && since > 0 {
+		_ = readRecords(bytes.NewReader(f.Results()), func(r record) { // memory cannot fail
+			if r.looks != (ledger.Key{}) && r.status != Withheld {
+				add(since, r.looks)
+			}
+		})
 	}
 	if err != nil || added == nil {
 		return err

@@ -76,3 +76,28 @@ func TestNoEditOfTheResultsHidesThatARowWithoutAKeyWasRejected(t *testing.T) {
 		}
 	}
 }
+
+// The first file's row is refused without a position, after one order. Another file has a row that looks the same.
+func TestARefusalWithoutAPositionWithholdsOnlyAfterALaterOrder(t *testing.T) {
+	for _, status := range []api.Status{api.Conflict, "rejected"} {
+		for orders := range uint64(2) {
+			synctest.Test(t, func(t *testing.T) {
+				results := filepath.Join(t.TempDir(), "paid.csv")
+				pay := func(name string, position uint64) *payfile.File {
+					g := &forgetful{Rand: rand.New(rand.NewPCG(0, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: position}
+					file := routedPayrollNamed(t, 3, name)
+					file.Earlier = []string{results}
+					must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute))
+					return file
+				}
+				first := pay("first", 2*ledger.PositionStep+7)
+				first.Rows[1].Status, first.Rows[1].Position, first.Rows[1].Outcome = status, 0, ""
+				_, err := first.Save(results)
+				must(t, err)
+				if row := pay([]string{"other", "first"}[orders], (2+2*orders)*ledger.PositionStep+20).Rows[1]; row.Posted() != (orders == 0) {
+					t.Errorf("after a result %s and %d orders, the row is %s", status, orders, row.Status)
+				}
+			})
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewater-ledger/tidewater/canon"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -112,8 +113,9 @@ type record struct {
 	status          api.Status
 	position        uint64
 	key, outcome    string
-	asWritten       bool // as far as its cells show
-	logged          bool // and final
+	looks           ledger.Key // a hash that lasts; only for a refusal with neither a key nor a position
+	asWritten       bool       // as far as its cells show
+	logged          bool       // and final
 }
 
 var recordSeed = maphash.MakeSeed()
@@ -149,10 +151,15 @@ func readRecords(r io.Reader, visit func(record)) error {
 		}
 		key, from, to, amount, status, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[8]
 		position, err := strconv.ParseUint(cmp.Or(c[6], "0"), 10, 64)
+		var looks ledger.Key
+		if key == "" && position == 0 && turnedDown(status, c[7]) {
+			sum := canon.Sum("row-looks", fmt.Appendf(nil, "%q", []string{from, to, amount, reference}))
+			looks = ledger.Key(sum[:])
+		}
 		visit(record{
 			payment: maphash.Comparable(recordSeed, [...]string{key, from, to, amount, reference}),
 			result:  maphash.Comparable(recordSeed, [8]string(c[1:])), // a row may move to another line
-			status:  status, position: position, key: key, outcome: c[7],
+			status:  status, position: position, key: key, outcome: c[7], looks: looks,
 			asWritten: err == nil && slices.Contains(statuses, status) && (!turnedDown(status, c[7]) || namesARow(key, from, to, amount)),
 			logged:    status == api.Committed || (status == rejected || status == Withheld) && position != 0,
 		})

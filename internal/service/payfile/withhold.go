@@ -61,13 +61,13 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 	for _, name := range f.Earlier {
 		_, _ = whose.read(name) // or rows are recognised by their looks
 	}
+	identified := whose.before(position)
 	for _, name := range names {
-		err = cmp.Or(err, readRefusals(name, position, whose, refusals))
+		err = cmp.Or(err, readRefusals(name, position, whose, identified, refusals))
 	}
 	if err != nil {
 		return fmt.Errorf("the log has been restarted, so earlier results must be read before anything is submitted: %w", err)
 	}
-	identified := whose.before(position)
 	if len(refusals)+len(identified) == 0 {
 		return nil
 	}
@@ -181,8 +181,9 @@ func resultFiles(names []string) (files []string, _ error) {
 	return slices.Compact(files), nil
 }
 
-// readRefusals notes a file's refusals from before the order that a position follows. One without a position may be from any time.
-func readRefusals(name string, now uint64, whose identities, refusals map[rowName]record) error {
+// readRefusals notes a file's refusals from before the order that a position follows. One without a position may be from any time,
+// unless the identities tell.
+func readRefusals(name string, now uint64, whose identities, identified map[ledger.Key]record, refusals map[rowName]record) error {
 	file, err := os.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -202,6 +203,7 @@ func readRefusals(name string, now uint64, whose identities, refusals map[rowNam
 		}
 		switch {
 		case !turnedDown(r.status, r.outcome) || r.position/ledger.PositionStep >= now/ledger.PositionStep:
+		case r.status != Withheld && whose.isRecent(&r, now, identified):
 		case r.key == "" && r.position != 0 && len(whose[r.position]) > 0:
 			for _, identity := range whose[r.position] {
 				refusals[rowName{identity: identity}] = r

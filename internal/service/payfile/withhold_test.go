@@ -236,6 +236,17 @@ func TestARowThatWasTurnedDownIsNotPaidOnceTheResultsAreGone(t *testing.T) {
 	expected.Require(t, !paid, "the row ends as %s %s, and the run with the error %v", file.Rows[1].Status, file.Rows[1].Outcome, err)
 }
 
+// The results are all that 5151f1b8 saved.
+func TestNoEditOfOldResultsHidesThatARowWithoutAKeyWasRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, g, err := afterAnOrder(t, routedPayroll, func(_ *forgetful, _ *payfile.File, results string) string {
+			return strings.ReplaceAll(results, "Salary 1", "Salary 1 paid by hand")
+		})
+		_, paid := g.log[1]
+		expected.Require(t, !paid, "the row ends as %s %s, and the run with the error %v", file.Rows[1].Status, file.Rows[1].Outcome, err)
+	})
+}
+
 // A later pain.001 has the accounts, amounts and EndToEndIds of the one that was turned down, under another MsgId. The results are all that 5151f1b8 saved.
 func TestALaterFilesRowIsPaidThoughOneLikeItWasTurnedDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
