@@ -9,24 +9,43 @@ const mib = 1 << 20
 
 func TestOnlyABusyProgramGathersMoreGarbage(t *testing.T) {
 	for _, c := range []struct {
-		live, scanned, allocated uint64
-		cores, want              int
+		live, allocated uint64
+		cores, want     int
 	}{
-		{10, 1, 1, 32, 100}, {96, 1, 1, 32, 50}, {4000, 1, 1, 32, 10}, // idle
-		{100, 1, 900, 32, 124}, {128, 1, 900, 2, 50}, {10, 1, 900, 32, 400}, {600, 500, 900, 32, 41},
+		{10, 1, 32, 100}, {96, 1, 32, 50}, {4000, 1, 32, 10}, // idle
+		{100, 900, 32, 300}, {128, 900, 2, 50}, {10, 900, 32, 400}, {600, 900, 32, 50},
 	} {
-		if got := percentFor(c.live*mib, c.scanned*mib, c.allocated*mib, c.cores); got != c.want {
+		if got := (usage{live: c.live * mib, allocated: c.allocated * mib, cores: c.cores}).percent(); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
 }
 
+// scans returns how many bytes the collector scans in a second, if all that the runtime has stays under a limit.
+func (u usage) scans(limit uint64) float64 {
+	return float64(u.allocated) / float64(limit-u.live-u.overhead) * float64(u.scanned)
+}
+
+func drawn(random *rand.Rand) usage {
+	live := (1 + random.Uint64N(270)) * mib
+	return usage{live: live, scanned: random.Uint64N(live), allocated: random.Uint64N(4000) * mib, overhead: 20 * mib, cores: 1 + random.IntN(128)}
+}
+
 func TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 1000 {
-		live, cores := (1+random.Uint64N(280))*mib, 1+random.IntN(128)
-		if heap := live + live*uint64(percentFor(live, live/4, random.Uint64N(10_000)*mib, cores))/100; heap > 330*mib {
-			t.Fatalf("%d live MiB become %d on %d cores", live/mib, heap/mib, cores)
+		if u := drawn(random); u.scans(328*mib) <= scanRate && u.limit(328*mib) != 328*mib {
+			t.Fatalf("%+v gets a limit of %d MiB", u, u.limit(328*mib)/mib)
+		}
+	}
+}
+
+func TestTheLimitNeverCostsMoreThanACoreThatItCouldSave(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	for range 1000 {
+		u := drawn(random)
+		if limit := uint64(u.limit(328 * mib)); u.scans(limit) > scanRate && limit+4*mib < u.live+u.overhead+u.garbage() {
+			t.Fatalf("%+v gets a limit of %d MiB, and scans %.0f MiB a second", u, limit/mib, u.scans(limit)/mib)
 		}
 	}
 }
@@ -35,7 +54,7 @@ func TestTheLimitHoldsUnlessTheCollectorWouldNeverRest(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 1000 {
 		live := random.Uint64N(1 << random.IntN(36))
-		limit := uint64(limitFor(328*mib, live, 20*mib))
+		limit := uint64(usage{live: live, overhead: 20 * mib}.limit(328 * mib))
 		if live < 270*mib && limit != 328*mib || limit < live+20*mib+max(live/10, 24*mib) {
 			t.Fatalf("%d live MiB get a limit of %d", live/mib, limit/mib)
 		}
