@@ -168,10 +168,10 @@ func (r *reader) advance(ctx context.Context, roster *ledger.Roster, t *tally, c
 
 func (t *tally) add(u *proof.Update) {
 	t.height, t.header, t.position = u.Header.Height, u.Header.Hash(), u.Header.Position
+	if t.amount < 0 && t.account.Index < u.Tip.Accounts { // an entry has opened it, or a restart order has left it out
+		t.amount = 0
+	}
 	u.EachWithCredits(func(l *ledger.Logged) {
-		if l.Kind == ledger.Open && l.Outcome == ledger.Posted && l.Opened == t.account.Index {
-			t.amount = 0
-		}
 		l.Changes(func(account ledger.Account, amount int64) {
 			if account == t.account {
 				t.amount += amount

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -71,5 +72,42 @@ func TestABalanceIsBuiltFromASealedCheckpoint(t *testing.T) {
 				t.Errorf("a balance has gone back to position %d", at)
 			}
 		})
+	}
+}
+
+// However an account came to be, at genesis, by an opening or by a restart order, its tally is what the ledger has after every block.
+func TestATallyFollowsAnAccountOfAnyOrigin(t *testing.T) {
+	for seed := range uint64(4) {
+		random, n := rand.New(rand.NewPCG(seed, 0)), testnet.New(testnet.Shape{Committees: 1})
+		sealer := n.Sealer()
+		payer, payee := sealer.Writer(0), sealer.Writer(1)
+		sealer.Seal(payee.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1)}))
+		if err := sealer.State.Obey(n.Order(sealer.State.Books().Pending, &sealer.State.Head().Header).Roster); err != nil {
+			t.Fatal(err)
+		}
+		payer, payee = n.Writer(0, sealer.State.Books().Of(0).Generation+1), n.Writer(1, sealer.State.Books().Of(1).Generation+1)
+		sealer.Seal(payer.Swap, payee.Swap)
+		sealer.Seal(payee.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(2)}))
+		end := proof.NewProver(sealer.Blocks[len(sealer.Blocks)-1]).Update(1, true).Tip.Accounts
+
+		want := map[uint32]int64{0: 1000, 100: 0, 101: 0, 101 + random.Uint32N(end-102): 0, end - 1: 0}
+		for index := range want {
+			account, amount := ledger.Account{Processor: 1, Index: index}, random.IntN(3)*random.IntN(50)
+			if amount > 0 {
+				sealer.Seal(payee.Bundle(ledger.Entry{Kind: ledger.Reopen, Key: ledger.KeyOf(10 + uint64(index)), From: account}))
+				sealer.Seal(payer.Bundle(testnet.Transfer(10+uint64(index), "0:1", account.String(), int64(amount))))
+				want[index] += int64(amount)
+			}
+		}
+		want[end] = -1
+		for index, amount := range want {
+			got := (&reader{founding: n.Roster}).fromGenesis(ledger.Account{Processor: 1, Index: index})
+			for _, block := range sealer.Blocks {
+				got.add(proof.NewProver(block).Update(1, true))
+			}
+			if got.amount != amount {
+				t.Errorf("seed %d: 1:%d has %d, and not %d", seed, index, got.amount, amount)
+			}
+		}
 	}
 }
