@@ -562,3 +562,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1445: a gateway ignored an order that lacked a change of operators](bug-1445-a-gateway-ignored-an-order.md)
 - [1446: after an order, a gateway that had been cut off paid a rejected key](bug-1446-a-cut-off-gateway-paid-a-rejected-key.md)
 - [1447: `pay` withheld a corrected row long after an order](bug-1447-pay-withheld-a-row-long-after-an-order.md)
+- [1400: the bound on a gateway's memory cut instant payments to a fifth (partly open)](bug-1400-the-collector-starved-a-busy-gateway.md)
+- [1401: the console gave a reopened account's balance as one too little](bug-1401-a-reopened-account-was-one-short.md)
+- [1402: a survivor restored a checkpoint above its lost blocks, and then stayed down](bug-1402-a-late-survivor-kept-lost-blocks.md)

@@ -472,6 +472,7 @@ class Judge:
         keys, amendments, claims, due = {key for key, _ in sent}, Counter(x.get("entry", "amend") for x in self.lines["amendment"]), [], 0
         marked: set[tuple[str, ...]] = set()
         senders = {x["p"] for x in self.lines["sent"] if x["path"].startswith("/v1/iso20022/messages")}
+        senders |= {c["p"] for c in self.calls if c["op"] == "transfers" and any(t.get("memo") and not t.get("raw_memo") for t in c.get("items") or [])}
         deposits: Counter[tuple[int, bool]] = Counter()
         rekeyed, amended = 0, False
 

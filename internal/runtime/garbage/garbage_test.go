@@ -3,6 +3,8 @@ package garbage
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
 
 const mib = 1 << 20
@@ -59,4 +61,10 @@ func TestTheLimitHoldsUnlessTheCollectorWouldNeverRest(t *testing.T) {
 			t.Fatalf("%d live MiB get a limit of %d", live/mib, limit/mib)
 		}
 	}
+}
+
+// The figures are those of a gateway with 14 threads, under scripts/instant.sh 84000.
+func TestAGatewayAtTheInstantPeakFitsInItsMemory(t *testing.T) {
+	limit := usage{live: 230 * mib, scanned: 55 * mib, allocated: 2500 * mib, overhead: 25 * mib, cores: 14}.limit(328 * mib)
+	expected.Require(t, limit <= 328*mib, "its limit is %d MiB", limit/mib)
 }

@@ -168,6 +168,30 @@ func (n *node) lastHeader() (*proof.Header, error) {
 	return nil, nil
 }
 
+// givenUpHeader returns the end of a stretch of blocks that a roster's orders have given up, or nil. That need not be the last stretch,
+// since a checkpoint of the new log may have been restored above it.
+func (n *node) givenUpHeader(roster *ledger.Roster) (*proof.Header, error) {
+	if roster.Incarnation() == roster.Network {
+		return nil, nil
+	}
+	last, err := n.lastHeader()
+	if err != nil || last == nil {
+		return nil, err
+	}
+	ends := []*proof.Header{last}
+	for _, hole := range n.store.Holes() {
+		if b, err := n.store.Block(hole.First - 1); err == nil { // otherwise the backfill finds it astray, if it can ever be read
+			ends = append(ends, &b.Header)
+		}
+	}
+	for _, end := range ends {
+		if _, found := end.GivenUp(roster); found {
+			return end, nil
+		}
+	}
+	return nil, nil
+}
+
 // keptBy returns the height up to which a roster's orders keep a log that they have cut short. That is zero unless
 // the log has the very header that the first of those names.
 func (n *node) keptBy(roster *ledger.Roster, last *proof.Header) uint64 {

@@ -134,12 +134,9 @@ func (n *node) obey(order *chain.Restarted) error {
 
 // giveUp has the next start put aside whatever a roster's orders have given up, and reports whether there is any.
 func (n *node) giveUp(roster *ledger.Roster) (found bool, err error) {
-	last, err := n.lastHeader()
+	last, err := n.givenUpHeader(roster)
 	if err != nil || last == nil {
 		return false, err
-	}
-	if _, found := last.GivenUp(roster); !found {
-		return false, nil
 	}
 	kept := n.keptBy(roster, last)
 	n.log.Warn("operators have given up blocks that this validator holds, so those move to a folder given-up-N in data_dir",
@@ -147,10 +144,20 @@ func (n *node) giveUp(roster *ledger.Roster) (found bool, err error) {
 	return true, n.store.GiveUp(kept)
 }
 
-// leaveIfAstray puts the whole log aside, and returns errReload, if it has parted from the one that an order keeps. Such a log
-// may end below the order's header, so that only the fleet's later blocks show it. Any other failure stands.
+// leaveIfAstray returns errReload if an order explains why the fleet's log lacks a block of this one, once it has put that aside.
+// A log that has parted from the kept one may end below the order's header, and goes whole. Any other failure stands.
 func (n *node) leaveIfAstray(failure error) error {
 	astray, ok := errors.AsType[catchup.Astray](failure)
+	if !ok && !errors.Is(failure, chain.ErrTwoRosters) {
+		return failure
+	}
+	noted, err := n.loadAnchors() // they may have an order under which no key that this validator knows has sealed
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	if found, err := n.giveUp(noted.Roster); found {
+		return cmp.Or(err, errReload)
+	}
 	roster := n.feed.latest().trust.Roster
 	if !ok || !slices.ContainsFunc(slices.Collect(roster.Orders()), func(o *ledger.Roster) bool { return astray.Height <= o.Order().Height }) {
 		return failure

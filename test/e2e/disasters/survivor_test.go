@@ -1,0 +1,58 @@
+//go:build long
+
+package disasters
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
+	"github.com/tidewater-ledger/tidewater/internal/service/audit"
+	"github.com/tidewater-ledger/tidewater/internal/service/founding"
+	"github.com/tidewater-ledger/tidewater/ledger"
+)
+
+// Too few of the keys that the survivor knows are left for it to hear the order. It takes a checkpoint of the new log, far above its
+// lost blocks. Or the two logs are of about one height, and its operator has given it an anchor.
+func TestASurvivorThatKnowsTooFewKeysGivesUpItsLostBlocks(t *testing.T) {
+	var drawn int
+	for _, anchored := range []bool{false, true} {
+		drawn += 2
+		draw(t, uint64(drawn-1), uint64(drawn), "--committees=1 --committee-size=7", func(d *disaster) {
+			survivor, struck := d.Validators[0], d.Validators[1:]
+			d.trade(3)
+			d.backUp(struck)
+			d.trade(map[bool]int{false: 3, true: 150}[anchored] + d.random.IntN(5))
+			stop(d.Validators)
+			for _, v := range struck {
+				d.strike(v, false)
+			}
+			start(struck)
+			d.awaitLevel(struck)
+			d.begin(struck, d.Order(struck[0], founding.Changes{}))
+			for _, v := range struck[2:] {
+				v.DropOrder()
+				d.Enact(founding.Changes{Rekey: map[ledger.ValidatorID]founding.Member{v.ID: v.NewKey()}})
+				time.Sleep(5 * time.Second)
+				v.Start()
+				d.await(struck, "vote", func(s node.Status) bool { return s.Voting })
+			}
+			d.trade(1 + d.random.IntN(10))
+			if anchored {
+				anchor, err := os.ReadFile(config.RosterFileOf(d.Dir.ValidatorKey(struck[0].ID)))
+				d.must(errors.Join(err, os.WriteFile(config.RosterFileOf(d.Dir.ValidatorKey(survivor.ID)), anchor, 0o600)))
+			}
+			survivor.Start()
+			d.awaitComplete(d.Validators)
+			d.await(d.Validators, "vote", func(s node.Status) bool { return s.Voting })
+			if _, err := os.Stat(filepath.Join(survivor.DataDir, "given-up-1", "log")); err != nil {
+				d.t.Errorf("the lost blocks are not kept: %v", err)
+			}
+			d.Audit(audit.Options{})
+		})
+	}
+}
