@@ -80,12 +80,11 @@ func TestATallyFollowsAnAccountOfAnyOrigin(t *testing.T) {
 	for seed := range uint64(4) {
 		random, n := rand.New(rand.NewPCG(seed, 0)), testnet.New(testnet.Shape{Committees: 1})
 		sealer := n.Sealer()
-		payer, payee := sealer.Writer(0), sealer.Writer(1)
-		sealer.Seal(payee.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1)}))
+		sealer.Seal(sealer.Writer(1).Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(1)}))
 		if err := sealer.State.Obey(n.Order(sealer.State.Books().Pending, &sealer.State.Head().Header).Roster); err != nil {
 			t.Fatal(err)
 		}
-		payer, payee = n.Writer(0, sealer.State.Books().Of(0).Generation+1), n.Writer(1, sealer.State.Books().Of(1).Generation+1)
+		payer, payee := n.Writer(0, sealer.State.Books().Of(0).Generation+1), n.Writer(1, sealer.State.Books().Of(1).Generation+1)
 		sealer.Seal(payer.Swap, payee.Swap)
 		sealer.Seal(payee.Bundle(ledger.Entry{Kind: ledger.Open, Key: ledger.KeyOf(2)}))
 		end := proof.NewProver(sealer.Blocks[len(sealer.Blocks)-1]).Update(1, true).Tip.Accounts
