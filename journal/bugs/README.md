@@ -565,3 +565,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1400: the bound on a gateway's memory cut instant payments to a fifth (partly open)](bug-1400-the-collector-starved-a-busy-gateway.md)
 - [1401: the console gave a reopened account's balance as one too little](bug-1401-a-reopened-account-was-one-short.md)
 - [1402: a survivor restored a checkpoint above its lost blocks, and then stayed down](bug-1402-a-late-survivor-kept-lost-blocks.md)
+- [1403: a typo in the directory kept payments to branches pending](bug-1403-a-typo-kept-branches-pending.md)

@@ -24,6 +24,7 @@ type directory struct {
 	watcher  sync.WaitGroup
 	routes   atomic.Pointer[messages.Routes]
 	unusable atomic.Bool
+	finished bool // some sound text was known to have all its rows
 }
 
 func openDirectory(path string) (*directory, error) {
@@ -49,19 +50,31 @@ func (d *directory) close() {
 }
 
 func (d *directory) take(text string, state mounted.State) (changed bool, _ error) {
-	hash, unfinished := fmt.Sprintf("%x", sha256.Sum256([]byte(text))), state == mounted.Unfinished
-	if had := d.routes.Load(); hash == had.SHA256 {
+	hash, unfinished, had := fmt.Sprintf("%x", sha256.Sum256([]byte(text))), state == mounted.Unfinished, d.routes.Load()
+	if hash == had.SHA256 {
+		d.finished = d.finished || !unfinished
 		d.routes.Store(&messages.Routes{Banks: had.Banks, SHA256: hash, Unfinished: had.Unfinished && unfinished})
 		return false, nil
 	}
 	banks, err := iso20022.ParseDirectory([]byte(text))
 	if err == nil && state != mounted.Whole {
-		err = checkWhole(banks, d.routes.Load().Banks)
+		err = checkWhole(banks, had.Banks)
 	}
 	if err == nil {
+		d.finished = d.finished || !unfinished
 		d.routes.Store(&messages.Routes{Banks: banks, SHA256: hash, Unfinished: unfinished})
+	} else if !unfinished {
+		d.stopWaiting()
 	}
 	return err == nil, err
+}
+
+// stopWaiting is for a file that has become unusable. The last sound text has every bank of the last finished one, so it is as good.
+// Without such a one it may be only half of the banks.
+func (d *directory) stopWaiting() {
+	if had := d.routes.Load(); d.finished && had.Unfinished {
+		d.routes.Store(&messages.Routes{Banks: had.Banks, SHA256: had.SHA256})
+	}
 }
 
 // checkWhole is for a text that may be that of a copy which has stalled at the end of any row. A bank that is missing from half
@@ -97,6 +110,8 @@ func (g *gateway) watchDirectory(ctx context.Context) {
 		changed := false
 		if err == nil {
 			changed, err = d.take(text, state)
+		} else {
+			d.stopWaiting()
 		}
 		if d.unusable.Store(err != nil); err != nil {
 			remind.Do(func() {
