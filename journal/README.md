@@ -87,6 +87,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Starting again in seconds, and within the same memory](quick-starts.md): a bookmark and the log's recorded changes replace executing it again.
 - [A start gives way to the voters on its machine](yielding-starts.md): the idle class alone makes their tail worse.
 - [Reading less at a start](smaller-starts.md): packed chunks are free, and sorted changes cost every transfer too much.
+- [The limit of a start](the-limit-of-a-start.md): the first touch and the additions use up the target, and prefetching hides little.
 - [What one key can cost a validator](request-quotas.md): each key has a ration of work, which it earns back by being logged.
 - [Old blocks are proved by a tree of hashes, whoever has them](old-blocks-by-hashes.md): 102, 105, 107 and part of 108; `node import`; why protocol 3 is left out.
 - [An import goes on above the head, by a peer's rules](importing-above-the-head.md): one export brings back a fleet; retired keys, forgotten votes, and the rosters of a hole.

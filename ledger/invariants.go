@@ -75,15 +75,22 @@ func (s *State) CheckAll() error {
 	for i, balances := range s.Balances {
 		var total Money
 		closed := books.Books[i].Closed
-		for index, balance := range balances {
-			if balance == ClosedBalance && closed > 0 {
-				closed--
+		for first := 0; first < len(balances); first += summedTogether {
+			stretch := balances[first:min(first+summedTogether, len(balances))]
+			if sum, ok := quickSum(stretch); ok {
+				total = total.Plus(sum)
 				continue
 			}
-			if balance < 0 {
-				return broken("account %s is overdrawn", Account{BookOwner(i), uint32(index)})
+			for index, balance := range stretch {
+				if balance == ClosedBalance && closed > 0 {
+					closed--
+					continue
+				}
+				if balance < 0 {
+					return broken("account %s is overdrawn", Account{BookOwner(i), uint32(first + index)})
+				}
+				total.Add(balance)
 			}
-			total.Add(balance)
 		}
 		if closed > 0 {
 			return broken("%d of the closed accounts of processor %d are open", closed, BookOwner(i))
@@ -93,6 +100,24 @@ func (s *State) CheckAll() error {
 		}
 	}
 	return s.checkHolds(books)
+}
+
+// summedTogether is so few balances that they are still in the cache if they must be looked at one by one.
+const summedTogether = 1 << 14
+
+// quickSum adds up a whole stretch in which no balance is negative. It reads the quarters side by side, since one core gets more from memory in four streams than in one.
+func quickSum(stretch []int64) (sum Money, ok bool) {
+	if len(stretch) != summedTogether {
+		return sum, false
+	}
+	const quarter = summedTogether / 4
+	var signs int64
+	for i := range quarter {
+		a, b, c, d := stretch[i], stretch[i+quarter], stretch[i+2*quarter], stretch[i+3*quarter]
+		signs |= a | b | c | d
+		sum = sum.Plus(Money{lo: uint64(a) + uint64(b)}).Plus(Money{lo: uint64(c) + uint64(d)})
+	}
+	return sum, signs >= 0
 }
 
 func (s *State) checkHolds(books *Books) error {

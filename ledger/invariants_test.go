@@ -2,8 +2,11 @@ package ledger_test
 
 import (
 	"errors"
+	"math"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -37,4 +40,42 @@ func (b *bank) changeHold(change func(*ledger.Hold)) {
 	holds := b.Holds()
 	change(&holds[0])
 	b.RestoreHolds(holds)
+}
+
+// Large books are added up in stretches, of which those with closed accounts go another way.
+func TestAnyWrongBalanceOfALargeBookBreaksAnInvariant(t *testing.T) {
+	for range 40 {
+		n := testnet.New(testnet.Shape{Accounts: 1 + rand.Uint32N(100_000)})
+		s := ledger.NewState(n.Roster, n.Scheme)
+		balances, book := s.Balances[1], &s.Sealed.Books[1]
+		closedOneIn := 1 << rand.IntN(24)
+		for i, was := range balances {
+			if balances[i] = rand.Int64(); rand.IntN(closedOneIn) == 0 {
+				balances[i] = ledger.ClosedBalance
+				book.Closed++
+			}
+			book.Total.Add(ledger.Available(balances[i]) - was)
+			s.Sealed.Outstanding.Add(ledger.Available(balances[i]) - was)
+		}
+		if err := s.CheckAll(); err != nil {
+			t.Fatalf("%d sound accounts, of which %d are closed: %v", len(balances), book.Closed, err)
+		}
+		for range 20 {
+			// Two signs cancel out in a sum of two.
+			i, j, bit := rand.IntN(len(balances)), rand.IntN(len(balances)), int64(1)<<rand.IntN(64)
+			if rand.IntN(2) == 0 {
+				j, bit = i^1<<12, math.MinInt64
+			}
+			flip := func() {
+				if balances[i] ^= bit; bit < 0 && j != i && j < len(balances) {
+					balances[j] ^= bit
+				}
+			}
+			flip()
+			if err := s.CheckAll(); !errors.Is(err, ledger.ErrBroken) {
+				t.Fatalf("with bit %x flipped in account %d of %d: %v", uint64(bit), i, len(balances), err)
+			}
+			flip()
+		}
+	}
 }

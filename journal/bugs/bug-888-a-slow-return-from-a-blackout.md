@@ -16,6 +16,8 @@ That first let a validator with the waiver [outrun a client's seal](bug-1363-a-s
 
 **Status: open.** First receipts came after 23 s, in place of 25, and the worst wait fell from 52 to 36 s. Those are single runs on different machines, with the waiver and before 1363's fix. The target is 12 s, which is less than the loading alone.
 
-**Test.** `TestAfterABlackoutNobodyWaitsAgainForTheTimeThatItLoaded` shows the second part. None shows the first: it is a speed, which `scripts/faults.sh blackout` measures.
+**The loading** [was then profiled at that size](../the-limit-of-a-start.md). Two changes took about 5% from it, on one machine. On the cluster's machines, the first touch of the balances and the bare additions alone use up the target.
+
+**Tests.** `TestAfterABlackoutNobodyWaitsAgainForTheTimeThatItLoaded` shows the second part. The first is a speed, which `scripts/faults.sh blackout` measures. `TestAStartAddsUpAtMostAnEpochOfTheLog` counts the log that a start must add up, and is expected to fail.
 
 **Cost.** None was measured. The first form's cost was bug 1363.
