@@ -566,3 +566,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1401: the console gave a reopened account's balance as one too little](bug-1401-a-reopened-account-was-one-short.md)
 - [1402: a survivor restored a checkpoint above its lost blocks, and then stayed down](bug-1402-a-late-survivor-kept-lost-blocks.md)
 - [1403: a typo in the directory kept payments to branches pending](bug-1403-a-typo-kept-branches-pending.md)
+- [1473: a machine was said to be marked, and its validator never saw the mark](bug-1473-a-mark-missed-the-service.md)
+- [1474: a validator that root had restored did not start](bug-1474-roots-restore-did-not-start.md)

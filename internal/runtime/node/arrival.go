@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
@@ -18,8 +20,8 @@ import (
 // A validator's arrival is its first start since its machine was new, lost or set back. It knows what it has done only from then on.
 // So a missing mark shows that it has not begun a restart order only if that order was proposed after the arrival.
 
-func (n *node) arrivalFile() string {
-	return filepath.Join(filepath.Dir(n.setup.RosterFile), fmt.Sprintf("arrived-%d-%x", n.setup.ID, n.setup.Founding.Network[:8]))
+func (n *node) arrivalBeside(rosterFile string) string {
+	return filepath.Join(filepath.Dir(rosterFile), fmt.Sprintf("arrived-%d-%x", n.setup.ID, n.setup.Founding.Network[:8]))
 }
 
 // arrival is what that file has.
@@ -29,8 +31,20 @@ type arrival struct {
 	marked string
 }
 
-func (n *node) readArrival() (a arrival) {
-	text, err := os.ReadFile(n.arrivalFile())
+// readArrival takes the latest date in any place where it may have been noted: roster_file can move, and a command that is
+// typed on an empty data_dir may know only the default. It reports whether the validator's own file lacks that date.
+func (n *node) readArrival() (a arrival, elsewhere bool) {
+	a = readArrivalFile(n.arrivalBeside(n.setup.RosterFile))
+	for _, rosterFile := range []string{cmp.Or(n.setup.FormerRosterFile(), n.setup.RosterFile), config.RosterFileOf(n.setup.Key)} {
+		if other := readArrivalFile(n.arrivalBeside(rosterFile)); other.date > a.date {
+			a, elsewhere = other, other.date != math.MaxInt64 // a later start may be able to read it
+		}
+	}
+	return a, elsewhere
+}
+
+func readArrivalFile(path string) (a arrival) {
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return a
 	}
@@ -42,8 +56,12 @@ func (n *node) readArrival() (a arrival) {
 	return a
 }
 
+func (n *node) writeArrival(a arrival) error {
+	return durable.WriteFile(n.arrivalBeside(n.setup.RosterFile), fmt.Appendln(nil, a.date, a.marked), 0o644)
+}
+
 func (n *node) noteArrival(a arrival) {
-	if err := durable.WriteFile(n.arrivalFile(), fmt.Appendln(nil, a.date, a.marked), 0o644); err != nil {
+	if err := n.writeArrival(a); err != nil {
 		n.log.Warn("nothing would show that a restart order is older than this machine's last restoration", "error", err)
 	}
 }

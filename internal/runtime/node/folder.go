@@ -129,9 +129,11 @@ func (n *node) settleFolder() error {
 		n.staleOrder = true
 		return nil
 	}
-	arrived := n.readArrival()
+	arrived, elsewhere := n.readArrival()
 	if !n.stamps.Unbroken() {
 		arrived = arrival{date: time.Now().Unix()}
+		n.noteArrival(arrived)
+	} else if elsewhere {
 		n.noteArrival(arrived)
 	}
 	if given := n.options.Order; given != nil && (!n.stamps.Unbroken() || arrived.missed(given.Trust.Roster)) {

@@ -15,6 +15,7 @@ import (
 // Import fills the holes of a stopped validator's log, and extends it. It supplies the State, the Trust and the Scheme.
 func Import(ctx context.Context, setup *config.Setup, log *slog.Logger, from store.Import) (_ store.Imported, err error) {
 	n := &node{setup: setup, log: log}
+	defer func() { err = errors.Join(err, keepOwner(setup.DataDir)) }()
 	state, err := n.openFolder(store.Options{}, "")
 	if err != nil {
 		return store.Imported{}, err

@@ -1,11 +1,17 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
 )
 
 // /dev/null refuses every sync, and the store never opens a file of this name.
@@ -30,5 +36,67 @@ func TestMarkRestoredTakesNoTomeOfTheCopyForChecked(t *testing.T) {
 	must(t, err)
 	if _, err := os.Stat(mark); !os.IsNotExist(err) {
 		t.Errorf("the mark is still there: %v", err)
+	}
+}
+
+// The machine is unbroken, as after a snapshot, and its data_dir is empty. The command may not know the service's roster_file, and that may move.
+func TestAMarkWithoutAFolderReachesEveryLaterStart(t *testing.T) {
+	f := start(t, Options{})
+	for given := range 4 {
+		service, addresses := *f.setup, freeAddresses(t)
+		service.Listen, service.HTTP = addresses[0], addresses[1]
+		service.DataDir, service.Key, service.RosterFile = t.TempDir(), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "roster.json")
+		runPuppet(t, &service, nil)
+		n := &node{setup: &service}
+		must(t, n.writeArrival(arrival{1, "an order"}))
+		service.DataDir = t.TempDir()
+		byHand, marked := service, time.Now().Unix()
+		if given&1 == 0 {
+			byHand.RosterFile = config.RosterFileOf(service.Key)
+		}
+		if _, err := MarkRestored(&byHand, slog.New(slog.DiscardHandler)); !errors.Is(err, os.ErrNotExist) {
+			t.Fatalf("it ended with %v", err)
+		}
+		if runPuppet(t, &service, nil); given&2 == 0 {
+			service.RosterFile = filepath.Join(t.TempDir(), "roster.json")
+			runPuppet(t, &service, nil)
+		}
+		if a := readArrivalFile(n.arrivalBeside(service.RosterFile)); a.date < marked || a.marked != "" {
+			t.Errorf("case %d: it was marked at %d, and has arrived at %+v", given, marked, a)
+		}
+	}
+}
+
+func TestMarkRestoredSaysIfItCannotMarkTheMachine(t *testing.T) {
+	setup := *start(t, Options{}).setup
+	setup.DataDir, setup.RosterFile = t.TempDir(), filepath.Join(os.DevNull, "roster.json")
+	if _, err := MarkRestored(&setup, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "NOT marked") {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestRootsCommandsLeaveAFolderToItsOwner(t *testing.T) {
+	const user = 65532
+	f, quiet := start(t, Options{}), slog.New(slog.DiscardHandler)
+	for name, run := range map[string]func(*config.Setup){
+		"mark-restored": func(s *config.Setup) { _, err := MarkRestored(s, quiet); must(t, err) },
+		"import":        func(s *config.Setup) { _, _ = Import(t.Context(), s, quiet, store.Import{}) }, // it has no source
+	} {
+		setup, outside := *f.setup, filepath.Join(t.TempDir(), "outside")
+		setup.DataDir = t.TempDir()
+		must(t, Create(&setup))
+		if err := filepath.WalkDir(setup.DataDir, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, user, user) }); err != nil {
+			t.Skip("it takes root:", err)
+		}
+		must(t, os.WriteFile(outside, nil, 0o600))
+		must(t, errors.Join(os.Symlink(outside, filepath.Join(setup.DataDir, "link")), os.Link(outside, filepath.Join(setup.DataDir, "hard-link"))))
+		run(&setup)
+		must(t, filepath.WalkDir(setup.DataDir, func(path string, _ fs.DirEntry, _ error) error {
+			info, err := os.Stat(path)
+			if err == nil && (statOf(info).Uid == user) == strings.HasSuffix(path, "link") {
+				t.Errorf("after %s, %s is user %d's", name, path, statOf(info).Uid)
+			}
+			return err
+		}))
 	}
 }
