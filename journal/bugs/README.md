@@ -568,3 +568,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1403: a typo in the directory kept payments to branches pending](bug-1403-a-typo-kept-branches-pending.md)
 - [1473: a machine was said to be marked, and its validator never saw the mark](bug-1473-a-mark-missed-the-service.md)
 - [1474: a validator that root had restored did not start](bug-1474-roots-restore-did-not-start.md)
+- [1448: a writer with five standbys consented to a second log](bug-1448-a-fifth-standby-was-not-named.md)
+- [1449: a gateway that could not tell yet answered 500](bug-1449-a-doubt-was-an-internal-error.md)

@@ -295,6 +295,33 @@ func TestAWriterNamesOnlyTheStandbysThatRun(t *testing.T) {
 	}
 }
 
+// A validator waits for each folder that is named, so one that nobody has keeps the word from counting.
+func TestAWriterThatCannotNameAllItsStandbysNamesOneThatNeverAnswers(t *testing.T) {
+	w := newWorld(t, testnet.Shape{})
+	writer := &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+	w.start(withIndex(writer)).commit(pay(1, 1))
+	var folders []*keptIndex
+	var running []*user
+	check := func() {
+		w.run(4 * time.Second)
+		unknown := slices.DeleteFunc(slices.Clone(writer.seen.Standbys[:]), func(named wire.FolderID) bool {
+			return named == 0 || slices.ContainsFunc(folders, func(f *keptIndex) bool { return f.seen.Folder == named })
+		})
+		if (len(unknown) > 0) != (len(folders) > len(wire.Standbys{})) {
+			t.Fatalf("with %d standbys, it names %v", len(folders), writer.seen.Standbys)
+		}
+	}
+	for range 6 {
+		folders = append(folders, &keptIndex{MemoryIndex: NewMemoryIndex(1)})
+		running = append(running, w.start(withIndex(folders[len(folders)-1])))
+		check()
+	}
+	for _, u := range running[:3] {
+		u.fatal, folders = errors.New("destroyed"), folders[1:]
+		check()
+	}
+}
+
 // A clone of the whole volume passes for the writer's own folder. It stops, and the writer goes on.
 func TestAStandbyOnACloneOfTheWritersVolumeHasNoSighting(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})

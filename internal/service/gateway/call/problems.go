@@ -67,6 +67,8 @@ func ProblemOf(err error) *api.Problem {
 				"that position; ask again, or ask another")
 	case errors.Is(err, context.Canceled), errors.Is(err, client.ErrClosed):
 		return Stopping()
+	case errors.Is(err, client.ErrPending): // as when the client begins to learn again during a call
+		return api.Problemf(api.Unavailable, "the gateway cannot tell yet what the log has; ask again shortly")
 	case errors.Is(err, client.ErrUnavailable):
 		return api.Problemf(api.Unavailable, "%v; ask again later", err)
 	}

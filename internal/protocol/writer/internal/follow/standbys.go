@@ -16,6 +16,12 @@ const (
 	standbyBlocks = 2
 )
 
+// A word has room for four standbys. With more, its last place names nobody's folder, so it never counts: any of the others may have taken over.
+const (
+	nobody       = ^wire.FolderID(0)
+	mostStandbys = 64
+)
+
 // standby is another client of the processor, with the Writer's last header when that was heard.
 type standby struct {
 	folder wire.FolderID
@@ -36,7 +42,7 @@ func (w *Witness) OnStandby(folder wire.FolderID) {
 	heard := standby{folder, w.head.cursor.Height, w.head.cursor.Time}
 	if i := slices.IndexFunc(w.standbys, func(s standby) bool { return s.folder == folder }); i >= 0 {
 		w.standbys[i] = heard
-	} else if len(w.standbys) < len(wire.Standbys{}) {
+	} else if len(w.standbys) < mostStandbys {
 		w.standbys = append(w.standbys, heard)
 	}
 }
@@ -53,6 +59,10 @@ func (w *Witness) addCompany(seen *env.Sighting) {
 	w.standbys = slices.DeleteFunc(w.standbys, func(s standby) bool { return at.Height > s.height+standbyBlocks && at.Time > s.time+int64(standbyTime) })
 	seen.Standbys = wire.Standbys{}
 	for i, s := range w.standbys {
+		if i == len(seen.Standbys) {
+			seen.Standbys[i-1] = nobody
+			break
+		}
 		seen.Standbys[i] = s.folder
 	}
 	if seen.Folder == 0 && w.keeper != nil {
