@@ -494,7 +494,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [116: one late volume made most of a fleet code everything for five minutes](bug-116-one-late-volume.md)
 - [116: menders saved nothing on crowded machines](bug-116-menders-saved-nothing.md)
 - [116: one slow mender made all of them slow, and a restoration asked too few sources](bug-116-one-slow-mender-made-all-slow.md)
-- [116: among 960, menders still decode each volume about a dozen times (open)](bug-116-menders-among-960.md)
+- [116: among 960, menders still decode each volume about a dozen times](bug-116-menders-among-960.md)
 - [880: slow seals cut the rate, while cores are idle](bug-880-slow-seals-cut-the-rate.md)
 - [884: a large quota of frozen accounts let one processor make everyone wait](bug-884-frozen-accounts-make-everyone-wait.md)
 - [885: votes that a header does not need put off its second try](bug-885-late-votes-put-off-the-second-try.md)
@@ -570,3 +570,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1474: a validator that root had restored did not start](bug-1474-roots-restore-did-not-start.md)
 - [1448: a writer with five standbys consented to a second log](bug-1448-a-fifth-standby-was-not-named.md)
 - [1449: a gateway that could not tell yet answered 500](bug-1449-a-doubt-was-an-internal-error.md)
+- [116: a full mender forgot the volumes that were in use](bug-116-a-full-mender-forgot-what-was-in-use.md)
+- [1420: when too few remember an outage, wiped validators want all its blocks whole (open)](bug-1420-too-few-remember-an-outage.md)

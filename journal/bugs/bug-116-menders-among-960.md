@@ -1,6 +1,8 @@
-# 116: among 960, menders still decode each volume about a dozen times (open)
+# 116: among 960, menders still decode each volume about a dozen times
 
 Date: 2027-01-10. Commit: e79af60b. Status: current.
+
+*The cause and its fix are in [a later entry](bug-116-a-full-mender-forgot-what-was-in-use.md). The wait was the lesser part.*
 
 **Found by** a model that read the counters of one run of 960 validators with 40 GB, of which 240 were wiped among liars. It had [the longer wait for menders](bug-116-one-slow-mender-made-all-slow.md). None was `complete` when the load ended, after 330 s.
 

@@ -240,9 +240,22 @@ func garbledShards(m wire.Message) wire.Message {
 	return falseShardsOfTrueSize(m)
 }
 
+// stallingMenders serve truly as twins, so that nobody suspects them. As menders they confirm each request, and never answer it.
+func stallingMenders() func(wire.Message) wire.Message {
+	confirmed := map[uint64]bool{}
+	return func(m wire.Message) wire.Message {
+		if confirmation, ok := m.(*wire.Mending); ok {
+			confirmed[confirmation.Request] = true
+		} else if shard, ok := m.(*wire.Shard); ok && confirmed[shard.Request] {
+			return nil
+		}
+		return m
+	}
+}
+
 // The holders' and the askers' paces are those of the run of 40 GB, which had 1,850 volumes. With so many, each case takes five minutes or more.
 func BenchmarkCrowdedRepair960(b *testing.B) {
-	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noAnswers, "garbling": garbledShards} {
+	for name, lie := range map[string]func(wire.Message) wire.Message{"false": falseShardsOfTrueSize, "silent": noAnswers, "garbling": garbledShards, "stalling": stallingMenders()} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				shards, errands, longest := crowdedRepair{2 * time.Minute, 1.0 / 60, lie, true}.run(b, 32, *stockVolumes)

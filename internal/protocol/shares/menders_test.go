@@ -149,6 +149,35 @@ func TestAMenderThatHasConfirmedInVainIsNotBelievedAgain(t *testing.T) {
 	}
 }
 
+// Each liar is of a kind that is drawn at random. Some confirm again and again, in place of every answer.
+func TestAQuarterIsRepairedAmongLiarsThatAbuseConfirmations(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s, random := newFleet(t, 4, 30).stock(40, 64), rand.New(rand.NewPCG(*crowdSeed, seed))
+		wiped := s.harm(random.Uint64(), noShards)
+		confirmsAgain := func(m *member) func(wire.Message) wire.Message {
+			return func(message wire.Message) wire.Message {
+				if shard, ok := message.(*wire.Shard); ok {
+					for i := range 20 {
+						s.at(s.now.Add(time.Duration(i)*15*time.Second), func() {
+							for _, asker := range wiped {
+								asker.Receive(s.now, m.id, &wire.Mending{Request: shard.Request})
+							}
+						})
+					}
+				}
+				return noShards(message)
+			}
+		}
+		for _, m := range s.members {
+			if kinds := []func(wire.Message) wire.Message{noAnswers, garbledShards, stallingMenders(), confirmsAgain(m)}; m.tell != nil {
+				m.tell = kinds[random.IntN(len(kinds))]
+			}
+		}
+		s.repair(wiped, 5*time.Minute)
+	}
+}
+
 // Programs that speak only protocol 6 neither confirm, nor could they decode that.
 func TestUnderProtocol6NoMenderConfirmsAndEachIsAwaited(t *testing.T) {
 	s, lost, menders := withoutTwins(t, ledger.Protocol6)

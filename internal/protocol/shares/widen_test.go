@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
@@ -186,6 +187,27 @@ func TestExtraShardsAreRepairedAndGoOnceTheSilentReturn(t *testing.T) {
 			t.Errorf("seed %d: blocks are lost", seed)
 		}
 	}
+}
+
+// While a third is silent, so many others lose their disks that only a third remembers what has been coded.
+func TestWipedValidatorsNeedNoWholeBlocksOfAnOutageThatFewRemember(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 7)
+	_, others := f.silence(rand.New(rand.NewPCG(1, 1420)), 9)
+	f.run(3 * settling)
+	survivor, wiped := others[0], others[9:]
+	for _, m := range wiped {
+		m.down = true
+	}
+	f.run(2 * settling) // so that their own claims are stale
+	for _, m := range wiped {
+		m.wipe()
+	}
+	if f.run(3 * settling); survivor.gone.Last == 0 || !f.readsAll(survivor, survivor.gone.Last) {
+		t.Fatalf("the first %d blocks are not served from shards", survivor.gone.Last)
+	}
+	safe := wiped[0].Status().Safe
+	expected.Require(t, safe >= survivor.gone.Last, "it wants whole blocks from %d on, of which %d are dropped", safe+1, survivor.gone.Last)
 }
 
 func TestHearsayDeletesNoExtraShard(t *testing.T) {
