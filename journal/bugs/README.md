@@ -568,7 +568,9 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1403: a typo in the directory kept payments to branches pending](bug-1403-a-typo-kept-branches-pending.md)
 - [1473: a machine was said to be marked, and its validator never saw the mark](bug-1473-a-mark-missed-the-service.md)
 - [1474: a validator that root had restored did not start](bug-1474-roots-restore-did-not-start.md)
-- [1448: a writer with five standbys consented to a second log](bug-1448-a-fifth-standby-was-not-named.md)
 - [1449: a gateway that could not tell yet answered 500](bug-1449-a-doubt-was-an-internal-error.md)
 - [116: a full mender forgot the volumes that were in use](bug-116-a-full-mender-forgot-what-was-in-use.md)
 - [1420: when too few remember an outage, wiped validators want all its blocks whole (open)](bug-1420-too-few-remember-an-outage.md)
+- [1404: a writer's fifth standby was not waited for, and a second log was sealed](bug-1404-a-fifth-standby-was-not-named.md)
+- [1405: a standby on a recent copy of the writer's folder consented to a second log](bug-1405-a-cold-standby-consented.md)
+- [1406: a validator that took a restart order late was shunned for 30 s](bug-1406-a-late-taker-of-an-order-was-shunned.md)

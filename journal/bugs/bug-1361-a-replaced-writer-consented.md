@@ -21,7 +21,7 @@ A validator counts that word only if the generation is its log's last, and each 
 
 **Cost.** After a blackout, a processor counts only once the standbys that ran in the log's last seconds are back on their own folders. If over half of the processors have lost such a folder, or moved it, operators must give the waiver.
 So must they if those writers died between sending a swap and seeing it. A standby sends two messages of about 60 bytes for each block, at most every 0.4 s, and it and the writer each ask an HSM for one more signature at their start. The seal's file has 52 more bytes in each slot.
-Gateways and validators of 5151f1b8 keep the old rule. Only [four standbys](bug-1448-a-fifth-standby-was-not-named.md) are named.
+Gateways and validators of 5151f1b8 keep the old rule. Only four standbys were named, [which was a hole](bug-1404-a-fifth-standby-was-not-named.md).
 In the black-box scenario `blackout`, with four validators on two cores, the longest wait after everything was killed was 8.2 s for both of two seeds, and had been 7.8 and 8.1 s. Those include the time without power.
 
 **Tests.** `TestAWriterThatDiedAsTheSnapshotsWereTakenDoesNotConsent` was expected to fail, and passes. `TestAWritersWordCountsOnceItsStandbysAreHeard` draws the standbys and the times, and has an ordinary blackout first.

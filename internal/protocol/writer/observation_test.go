@@ -295,8 +295,8 @@ func TestAWriterNamesOnlyTheStandbysThatRun(t *testing.T) {
 	}
 }
 
-// A validator waits for each folder that is named, so one that nobody has keeps the word from counting.
-func TestAWriterThatCannotNameAllItsStandbysNamesOneThatNeverAnswers(t *testing.T) {
+// A validator must wait for each standby that runs, and for no other.
+func TestAWriterNamesAllItsStandbysHoweverMany(t *testing.T) {
 	w := newWorld(t, testnet.Shape{})
 	writer := &keptIndex{MemoryIndex: NewMemoryIndex(1)}
 	w.start(withIndex(writer)).commit(pay(1, 1))
@@ -304,11 +304,15 @@ func TestAWriterThatCannotNameAllItsStandbysNamesOneThatNeverAnswers(t *testing.
 	var running []*user
 	check := func() {
 		w.run(4 * time.Second)
-		unknown := slices.DeleteFunc(slices.Clone(writer.seen.Standbys[:]), func(named wire.FolderID) bool {
-			return named == 0 || slices.ContainsFunc(folders, func(f *keptIndex) bool { return f.seen.Folder == named })
-		})
-		if (len(unknown) > 0) != (len(folders) > len(wire.Standbys{})) {
-			t.Fatalf("with %d standbys, it names %v", len(folders), writer.seen.Standbys)
+		var all []wire.FolderID
+		for _, f := range folders {
+			all = append(all, f.seen.Folder)
+		}
+		named := writer.seen.Standbys
+		for i := range all {
+			if !named.Among(all) || named.Among(slices.Delete(slices.Clone(all), i, i+1)) {
+				t.Fatalf("with the standbys %v, it names %v", all, named)
+			}
 		}
 	}
 	for range 6 {

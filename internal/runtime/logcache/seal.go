@@ -26,6 +26,7 @@ const sealSlot = 32 << 10
 type SealFile struct {
 	path    string
 	network canon.Hash
+	copied  bool // it was written in another folder
 
 	mu     sync.Mutex
 	last   *proof.Sealed
@@ -45,7 +46,8 @@ func OpenSeal(path string, network canon.Hash) (*SealFile, error) {
 	for _, offset := range [...]int{0, sealSlot} {
 		slot := data[min(offset, len(data)):]
 		if s := f.parse(slot); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
-			f.last, f.seen, f.next = s, f.parseSighting(slot, s), sealSlot-offset
+			f.last, f.next = s, sealSlot-offset
+			f.seen, f.copied = f.parseSighting(slot, s)
 		}
 	}
 	return f, nil
@@ -65,21 +67,29 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 
 // parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
 // A copy of the writer's folder has seen what that had. But the original may go on writing, so neither the generation nor the ID is the copy's.
-func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting) {
+func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting, copied bool) {
 	var header [3]uint64
 	end, found := readNumbers(slot, len(f.record(s)), &header)
 	if !found {
-		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}
+		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}, false
 	}
 	seen = writer.Sighting{Height: header[0], Time: int64(header[1]), Generation: header[2]}
 	var c company
 	if _, found := readNumbers(slot, end+stamp.OriginSize, &c); found {
 		seen.Folder, seen.Standbys = c.Folder, c.Standbys
 	}
-	if !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]) {
+	if copied = !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]); copied {
 		seen.Generation, seen.Folder = 0, 0
 	}
-	return seen
+	return seen, copied
+}
+
+// StandBy is for a program that starts as a standby. If its folder is a copy, the original was not moved there, and may have seen more since.
+// So the copy has no sighting.
+func (f *SealFile) StandBy() {
+	if f.copied {
+		f.NoteSighting(writer.Sighting{})
+	}
 }
 
 // company is the last part of a slot, after the seal's record, the rest of the sighting and the folder's origin.

@@ -56,3 +56,29 @@ func TestASurvivorThatKnowsTooFewKeysGivesUpItsLostBlocks(t *testing.T) {
 		})
 	}
 }
+
+// A validator runs on without the order for a while, so that its votes look forged. Then the quorum needs it.
+func TestAValidatorThatTakesAnOrderLateIsHeardAtOnce(t *testing.T) {
+	draw(t, 1, 3, four, func(d *disaster) {
+		late, early, absent := d.Validators[0], d.Validators[1:3], d.Validators[3]
+		d.trade(2)
+		for _, v := range d.Validators[1:] {
+			v.MarkRestored()
+		}
+		start(d.Validators[1:])
+		d.awaitLevel(d.Validators)
+		order := d.Order(late, founding.Changes{})
+		absent.Stop()
+		for _, v := range early {
+			v.Give(order)
+			v.Start()
+		}
+		time.Sleep(4 * time.Second)
+		d.pause(4 * time.Second)
+		late.Give(order)
+		late.Start()
+		if time.Sleep(10 * time.Second); status(early[0]).Height <= order.Since.Height {
+			d.t.Error("nothing is sealed 10 s after a quorum has the order")
+		}
+	})
+}

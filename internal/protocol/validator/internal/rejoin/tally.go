@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
 )
 
@@ -48,7 +47,7 @@ func (r *Rejoiner) stanceOnLog(p ledger.ProcessorID, w word) stance {
 		return consents
 	case w.company.KnowsGeneration() && w.company.Generation < r.env.Log.Books().Of(p).Generation: // another client has taken over since
 		return unaware
-	case slices.ContainsFunc(w.company.Standbys[:], func(f wire.FolderID) bool { return f != 0 && !slices.Contains(w.folders, f) }):
+	case !w.company.Standbys.Among(w.folders):
 		return unaccompanied
 	}
 	return consents

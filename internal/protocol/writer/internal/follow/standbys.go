@@ -16,12 +16,6 @@ const (
 	standbyBlocks = 2
 )
 
-// A word has room for four standbys. With more, its last place names nobody's folder, so it never counts: any of the others may have taken over.
-const (
-	nobody       = ^wire.FolderID(0)
-	mostStandbys = 64
-)
-
 // standby is another client of the processor, with the Writer's last header when that was heard.
 type standby struct {
 	folder wire.FolderID
@@ -42,7 +36,7 @@ func (w *Witness) OnStandby(folder wire.FolderID) {
 	heard := standby{folder, w.head.cursor.Height, w.head.cursor.Time}
 	if i := slices.IndexFunc(w.standbys, func(s standby) bool { return s.folder == folder }); i >= 0 {
 		w.standbys[i] = heard
-	} else if len(w.standbys) < mostStandbys {
+	} else {
 		w.standbys = append(w.standbys, heard)
 	}
 }
@@ -57,14 +51,11 @@ func (w *Witness) addCompany(seen *env.Sighting) {
 	}
 	at := &w.head.cursor
 	w.standbys = slices.DeleteFunc(w.standbys, func(s standby) bool { return at.Height > s.height+standbyBlocks && at.Time > s.time+int64(standbyTime) })
-	seen.Standbys = wire.Standbys{}
-	for i, s := range w.standbys {
-		if i == len(seen.Standbys) {
-			seen.Standbys[i-1] = nobody
-			break
-		}
-		seen.Standbys[i] = s.folder
+	var folders []wire.FolderID
+	for _, s := range w.standbys {
+		folders = append(folders, s.folder)
 	}
+	seen.Standbys = wire.StandbysOf(folders)
 	if seen.Folder == 0 && w.keeper != nil {
 		seen.Folder = wire.FolderID(w.draw("folder"))
 	}
