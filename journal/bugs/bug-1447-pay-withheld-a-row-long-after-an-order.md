@@ -6,7 +6,7 @@ Date: 2027-01-10. Commit: 2cb60870. Status: current.
 
 **Cause.** A result without a position counted as older than any order.
 
-**Fix.** [The file of identities](bug-1123-pay-withholds-a-paid-row.md) says after which order such a result came. One that it does not have still counts as old.
+**Fix.** [The file of identities](bug-1123-pay-withholds-a-paid-row.md) says after which order such a result came. A first fix left out rows that have a UETR. One that it does not have still counts as old.
 
 **Test.** `TestARefusalWithoutAPositionWithholdsOnlyAfterALaterOrder` failed without the fix.
 

@@ -117,3 +117,15 @@ func TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOrderFromBeforeAClientsStartDropsNoTransfer(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		n.restartLog(t, n.plain(t, 1))
+		c, payment := n.Client(0, client.Options{}), ledger.Entry{Key: ledger.KeyOf(1), From: ledger.Account{Index: 1}, To: ledger.Account{Index: 2}, Amount: 1}
+		results, _ := c.CommitBy(t.Context(), time.Now(), payment)
+		want(t, "its status at first", results[0].Status, client.Pending)
+		time.Sleep(20 * time.Second)
+		_, err := c.Lookup(t.Context(), payment.Key)
+		must(t, err)
+	})
+}

@@ -84,8 +84,8 @@ func (f *File) saveIdentities(results string) error {
 	}
 	unplaced := false
 	for i := range f.Rows {
-		if r := &f.Rows[i]; r.keyless && r.Status != Withheld && turnedDown(r.Status, r.Outcome) {
-			if unplaced = unplaced || r.Position == 0; r.Status != api.Conflict {
+		if r := &f.Rows[i]; r.Status != Withheld && turnedDown(r.Status, r.Outcome) {
+			if unplaced = unplaced || r.Position == 0; r.keyless && r.Status != api.Conflict {
 				add(cmp.Or(r.Position, since), r.Key)
 			}
 		}

@@ -80,12 +80,16 @@ func TestNoEditOfTheResultsHidesThatARowWithoutAKeyWasRejected(t *testing.T) {
 // The first file's row is refused without a position, after one order. Another file has a row that looks the same.
 func TestARefusalWithoutAPositionWithholdsOnlyAfterALaterOrder(t *testing.T) {
 	for _, status := range []api.Status{api.Conflict, "rejected"} {
-		for orders := range uint64(2) {
+		for draw := range uint64(4) {
+			orders, keyed := draw%2, draw/2 == 1
 			synctest.Test(t, func(t *testing.T) {
 				results := filepath.Join(t.TempDir(), "paid.csv")
 				pay := func(name string, position uint64) *payfile.File {
 					g := &forgetful{Rand: rand.New(rand.NewPCG(0, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: position}
 					file := routedPayrollNamed(t, 3, name)
+					if keyed {
+						file = table(t, 3)
+					}
 					file.Earlier = []string{results}
 					must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute))
 					return file

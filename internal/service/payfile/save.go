@@ -113,7 +113,7 @@ type record struct {
 	status          api.Status
 	position        uint64
 	key, outcome    string
-	looks           ledger.Key // a hash that lasts; only for a refusal with neither a key nor a position
+	looks           ledger.Key // a hash that lasts; only for a refusal without a position
 	asWritten       bool       // as far as its cells show
 	logged          bool       // and final
 }
@@ -152,8 +152,8 @@ func readRecords(r io.Reader, visit func(record)) error {
 		key, from, to, amount, status, reference := c[1], c[2], c[3], c[4], api.Status(c[5]), c[8]
 		position, err := strconv.ParseUint(cmp.Or(c[6], "0"), 10, 64)
 		var looks ledger.Key
-		if key == "" && position == 0 && turnedDown(status, c[7]) {
-			sum := canon.Sum("row-looks", fmt.Appendf(nil, "%q", []string{from, to, amount, reference}))
+		if position == 0 && turnedDown(status, c[7]) {
+			sum := canon.Sum("row-looks", fmt.Appendf(nil, "%q", []string{key, from, to, amount, reference}))
 			looks = ledger.Key(sum[:])
 		}
 		visit(record{
