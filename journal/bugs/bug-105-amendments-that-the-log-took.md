@@ -27,7 +27,7 @@ Both were worked through, and neither was built:
 Every writer that ships is the Go client, which refuses any change of validators without `AcceptAmendmentRisks`. So what remains takes a threshold of approvals, and then an override or a writer of one's own.
 
 A second model that checked this combined the two: the log could demand the signed word unless the approved bytes have the flag. An override would then take the approvers, and not one submitter.
-The log's side of that was built, on the branch `tried-105-signed-word`: a removal needs the signatures of more staying validators than may be faulty. The validators' side was not built. It was not kept:
+The log's side of that was built, in code that was not kept: a removal needs the signatures of more staying validators than may be faulty. The validators' side was not built. It was not kept:
 
 | Finding | |
 |---|---|

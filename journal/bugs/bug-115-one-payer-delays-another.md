@@ -18,12 +18,12 @@ and a payment behind 96,000 others takes 96,000 round trips.
 | Leave out holds that have lapsed | The backlog can be of open holds, or of posted transfers |
 | Have the log bound what one payer sends one payee | At 40 ms a round trip the payee takes 25 messages a second, and the target's peak gives it over 3,000 |
 
-**Tried,** on the branch tried-115-overtaking-under-after: another payer's hold that lapses sooner is delivered once out of turn, under the caller's own position. Behind 10,000 holds, on the real programs:
+**Tried,** in code that was not kept: another payer's hold that lapses sooner is delivered once out of turn, under the caller's own position. Behind 10,000 holds, on the real programs:
 
 | | The payment comes with fetch | The same question twice | All fetches |
 |---|---|---|---|
 | Now | 10,002 | The same message | 9 s |
-| On the branch | 1, under position 0, and again with 10,003 | Two messages | 50 s |
+| In that attempt | 1, under position 0, and again with 10,003 | Two messages | 50 s |
 
 It was not kept. A payee that tells messages apart by `Tidewater-Position` would credit that payment twice, and leaving out the second delivery loses it if the first answer is lost.
 

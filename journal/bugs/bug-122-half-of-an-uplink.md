@@ -20,7 +20,7 @@ The figures are seconds, 20 s after a cut of 2 s, for four seeds. The limit is 1
 | The room shrinks if a certificate takes 100 ms more than the least | 7 to 12 | 0.9 to 1.6 |
 | The same with 50 ms | 14 to 17 | 4.7 to 5.8 |
 
-Two later rules went by whether the leader's last large batch was certified yet. They are on the branch `tried-122-124-by-variable`.
+Two later rules went by whether the leader's last large batch was certified yet. Their code was not kept.
 
 | Tried | The test's seed | Four seeds |
 |---|---|---|

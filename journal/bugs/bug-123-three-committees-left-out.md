@@ -12,7 +12,7 @@ The real writer tells a lane's committees in turn, and so keeps to the bound.
 | Tried | What happened |
 |---|---|
 | Counting every lost batch | One committee whose slots are fenced deposes an honest leader, and `TestALeaderThatLeavesOutBatchesIsDeposed` fails |
-| Counting each certified view that is more than f beyond the log's, since one of those leaders is honest (branch `tried-123-far-views`) | No gain. In six runs at 16 × 4 and 16 × 7, the bundle still waited after three times the bound. Why was not traced |
+| Counting each certified view that is more than f beyond the log's, since one of those leaders is honest (the code was not kept) | No gain. In six runs at 16 × 4 and 16 × 7, the bundle still waited after three times the bound. Why was not traced |
 
 **Why it is open.** Voters see the same when three captured committees hide their certificates from an honest leader. A rule that replaces the liar lets those depose every honest one.
 

@@ -12,7 +12,7 @@ Doing so after any failure held up the other lanes when no bench could end it, w
 
 **Cost.** If a leader dies and its successor needs a second try, that height's bundles are all sent again.
 
-**Open.** [121](bug-121-a-leader-that-takes-no-bookings.md) and [123](bug-123-three-committees-left-out.md) have entries of their own. These attempts are on the branch `tried-122-124-by-variable`.
+**Open.** [121](bug-121-a-leader-that-takes-no-bookings.md) and [123](bug-123-three-committees-left-out.md) have entries of their own. The code of these attempts was not kept.
 
 | Bug | Tried | What happened |
 |---|---|---|

@@ -17,5 +17,5 @@ The first two tests fail without their fixes. The third is of the new ration alo
 **Left.** A member's useless messages are still read and decoded. To drop true bundles would let a processor frame its leader, and to stop reading would hold up votes.
 Many keys that stop reading can still delay other clients' large answers and a restoration's, by 2 s for each eight. A stranger behind the same proxy as a token's holder has no ration.
 
-**Tried for the keys.** An answer that has stopped moving gave way sooner, the longer the line was (branch `tried-131-less-patience`). Behind sixty deaf keys, another then waited at most 4 s, and not 19.
+**Tried for the keys.** An answer that has stopped moving gave way sooner, the longer the line was (the code was not kept). Behind sixty deaf keys, another then waited at most 4 s, and not 19.
 But 96 honest readers that take a piece every half second then needed 105 s, and not 12. It was not kept, and `TestManyKeysThatStopReadingDelayAnotherOnlyOnce` is expected to fail.

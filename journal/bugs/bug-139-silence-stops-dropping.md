@@ -16,7 +16,7 @@ Once a quarter is lost too, 82 holders are left. With four twins for each shard,
 | A shard of its own for each validator, 81 of 960 | Safe, with one holder to spare. It is another format, and each repair then fetches the whole log |
 | Drop once f+1 and a quarter more keep every block | Safe, and of no use by default |
 
-**The attempt.** The first was built, on the branch `tried-139-drop-on-a-quorum`. With five of 16 silent, 52 blocks were then dropped, so the expected failure passed.
+**The attempt.** The first was built, in code that was not kept. With five of 16 silent, 52 blocks were then dropped, so the expected failure passed.
 A second test there lets five of the claimants lie and loses four more validators, as the guarantee allows. Dropped blocks could no longer be read, with seven honest disks left.
 The keepers hear the same in both tests until they drop, so no rule passes both. Only another format, with more shards for each validator, could.
 

@@ -12,4 +12,6 @@ They took no descriptor and no safe height, so their validators would fetch ever
 **Why it stays.** No change was built. To believe fewer would let liars name false shards, and leave a validator `complete` without the history. Whole blocks prove themselves, so they are the safe way.
 It takes two thirds of a fleet that are silent, lying or wiped at once, and costs traffic and disk.
 
+**Cost.** None, since nothing has changed.
+
 **Expected to fail.** `TestWipedValidatorsNeedNoWholeBlocksOfAnOutageThatFewRemember`.

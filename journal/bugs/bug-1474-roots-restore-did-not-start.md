@@ -14,3 +14,5 @@ A refusal would have been simpler, but root may try a backup with `mark-restored
 **Left.** A part of `data_dir` that is a link to another disk is not reached, and a command that is killed gives nothing until it is run again. The start then fails with the same clear error, and `chown` mends it.
 
 **Test.** `TestRootsCommandsLeaveAFolderToItsOwner`, which takes root. The finder's script now passes.
+
+**Cost.** Not measured.

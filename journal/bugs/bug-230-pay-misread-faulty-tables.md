@@ -19,7 +19,7 @@ Two cells may be one number if no quote parts them, they read as people write an
 
 **Tried again.** Refusing any words after two digits also refused references such as `13th month salary`. Several words now count as part of an amount only if one is a currency's sign or a common currency's name.
 
-**And again,** on the branch `tried-230-refuse-every-short-number`: refusing any cell after the amount that begins with up to three digits. It closes the gap, and refused seven of the test's sound files, with references such as `01/2027`, `10% bonus` and `101`.
+**And again,** in code that was not kept: refusing any cell after the amount that begins with up to three digits. It closes the gap, and refused seven of the test's sound files, with references such as `01/2027`, `10% bonus` and `101`.
 `12,50 net pay` and `950,40 hours overtime` have the same form, so no rule takes only one, and e0575b3's guide allows the second. Of a decimal that passes, the whole part is paid, in the minor units that the column has.
 `TestADecimalCommaBeforeAnyWordsIsRefused` is expected to fail.
 

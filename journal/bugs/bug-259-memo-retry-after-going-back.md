@@ -18,12 +18,12 @@ Its gateway connects only to its own validators, so it never sees such a log, ev
 **What remains.** After going back, c7b185c gives 400 `unknown_field` for the retry of a committed transfer that has `raw_memo`. The black-box scenario `upgrade` saw that, with seed 93001.
 A raw memo is logged with the same bytes as one of c7b185c's own, so validators cannot mark their folders for it. `TestAFolderIsMarkedBeforeARawMemo` is expected to fail.
 
-**Tried,** on the branch tried-259-mark-after-a-raw-memo: under protocol 3, a gateway adds a claim to such a request, and validators mark their folders for that.
+**Tried,** in code that was not kept: under protocol 3, a gateway adds a claim to such a request, and validators mark their folders for that.
 
 | With the real c7b185c | The retry as it was | Without the field |
 |---|---|---|
 | Now | 400, which names the field | `committed`, at its first position |
-| On the branch | No answer, since no validator starts | No answer |
+| In that attempt | No answer, since no validator starts | No answer |
 
 It was not kept. Unlike a conflict, the 400 says only that this request submitted nothing, and the guide's advice to put it right gives the first answer. The branch gives no retry a better answer,
 and takes the way back from a network whose processors use the one kind of memo that c7b185c reads.

@@ -20,7 +20,7 @@ The handshake still fails, and the seal then counts as a client's would. Earlier
 
 On real processes with no gateway, the restored validators had the survivor's last block within 4 s, whether it was re-keyed, moved as well or had joined, and whether or not it had been restarted.
 
-**A survivor that has dropped the blocks since.** Hearing its head and its checkpoint too was built, and undone: branch `tried-271-a-survivors-checkpoint`. Restored validators then reached its last block in about 4 s.
+**A survivor that has dropped the blocks since.** Hearing its head and its checkpoint too was built, and undone, and its code was not kept. Restored validators then reached its last block in about 4 s.
 But if the scheme had gone on without it, [its checkpoint replaced the accepted log](bug-683-a-late-survivor-replaced-the-accepted-log.md). A validator with an empty disk cannot tell the two cases apart, and an operator who gives an anchor can.
 
 **After many amendments.** A certificate has room for 12 KiB of them. With a longer history, half of a survivor's introductions now carry an earlier stretch, and a peer that is not current joins those whose approvals verify: `internal/runtime/node/told.go`.

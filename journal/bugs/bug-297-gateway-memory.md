@@ -21,12 +21,12 @@ Counting it as the largest until it ended was tried first, and let four slow upl
 
 **Left.** Only the payers' quotas bound the number of open holds. The part "in all" of `TestAMirrorTakesLittleMemoryForAHold` is expected to fail.
 
-**Tried,** on the branch tried-297-holds-from-the-history: the mirror keeps only the processor's own holds, and a gateway lists the others from its history.
+**Tried,** in code that was not kept: the mirror keeps only the processor's own holds, and a gateway lists the others from its history.
 
 | | 560,000 holds take | Listing one, before 200,000 that lapsed | The same beyond a horizon |
 |---|---|---|---|
 | Now | 22 MiB | 2 ms | 1 ms |
-| On the branch | Nothing | 816 ms | 410 |
+| In that attempt | Nothing | 816 ms | 410 |
 
 It was not kept. A payer would then slow every list for ever, a hold can outlast a horizon, and a Go client has no history.
 

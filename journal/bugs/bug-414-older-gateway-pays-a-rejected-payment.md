@@ -14,7 +14,7 @@ The bug ends when a processor's last gateway is upgraded.
 
 **Test.** `test/known/scripts/promises/known-414-older-gateway-pays-a-rejected-payment.py`, which is expected to fail.
 
-**Tried.** A model that checked this argument saw that a payment with a deadline could stay `PDNG` until that has passed. The branch tried-414-pending-until-the-deadline does so before protocol 5, and ran beside the real e0575b3.
+**Tried.** A model that checked this argument saw that a payment with a deadline could stay `PDNG` until that has passed. An attempt, whose code was not kept, did so before protocol 5, and ran beside the real e0575b3.
 A payment with `AccptncDtTm` got `AC01` once its time limit had passed, and its copy then got `TM01` at the older gateway. One without was still `PDNG` after 44 s, and would be for ever, since each copy's limit starts afresh.
 Waiting only for the first kind was not kept. It leaves the finder's case as it is. And on every network before protocol 5, with or without an older gateway, a sender would learn of a wrong bank only when it is too late to correct that payment.
 Protocol 5 shuts e0575b3 out.

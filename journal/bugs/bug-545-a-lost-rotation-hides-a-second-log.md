@@ -15,7 +15,7 @@ The refusal's message names this cause too, and [the guide](../../docs/operate/r
 
 | Other option | Result |
 |---|---|
-| Keep each replaced key beside the key file, and dial with it when the present one is refused | Built, on the branch `tried-545-keep-the-former-key`. The gateway stops with the proof. But a replaced key reads old memos, and [must leave the disk](bug-580-a-kill-left-the-replaced-key.md): six tests of rotation fail. It also cannot help a gateway that was given only the new file, or a key that an amendment replaced |
+| Keep each replaced key beside the key file, and dial with it when the present one is refused | Built, in code that was not kept. The gateway stops with the proof. But a replaced key reads old memos, and [must leave the disk](bug-580-a-kill-left-the-replaced-key.md): six tests of rotation fail. It also cannot help a gateway that was given only the new file, or a key that an amendment replaced |
 | Stop when validators refuse a key that the stored log names | Not built. That is only their word, and a standby that was cut off by a later rotation sees the same |
 | Answer any true seal with the header of its height, or the head | Not built. Whoever held one receipt could then watch the log's positions |
 

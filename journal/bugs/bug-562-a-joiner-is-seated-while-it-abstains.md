@@ -9,7 +9,7 @@ With the silent one, neither the fleet nor the committee then has a quorum. That
 
 That run is under protocol 3, whose draws ignore who has started. Protocol 5 passes a joiner over if it has anyone better, but counts on it from its first vote in a seal, which is a window too soon.
 
-**What was tried.** On the branch `tried-562-reserves-wait`, a reserve says that it votes only once it could in a committee. The bundle waits 6.494 s as before: the joiner enters the fleet and takes its seat in one block, so it is never a reserve.
+**What was tried.** In code that was not kept, a reserve says that it votes only once it could in a committee. The bundle waits 6.494 s as before: the joiner enters the fleet and takes its seat in one block, so it is never a reserve.
 Keeping it out of seals for that window was not built. In this run the fleet has no quorum without it, so the window would never be sealed.
 
 The seed is listed as expected to miss its bound.

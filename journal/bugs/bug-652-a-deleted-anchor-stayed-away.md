@@ -8,7 +8,7 @@ Date: 2027-01-09. Commit: d79a3ef. Status: current.
 
 **Cause.** The file is written at a start, and when the trust has moved on from what was last saved.
 
-**Tried,** on the branch tried-652-write-a-deleted-anchor-again: every program looked for its anchor once in 10 s, and wrote one that was gone.
+**Tried,** in code that was not kept: every program looked for its anchor once in 10 s, and wrote one that was gone.
 A model that tested this found that it undid a step of recovery. An operator moved the anchors of a restored fleet aside, and restarted it 25 s later. All four had come back with the lost amendment, and the log stayed stopped.
 
 **Undone.** A program cannot tell that step from a loss, and the loss does less harm: a gateway keeps its anchor in `--roster-file` too, just so that it outlives the folder.
