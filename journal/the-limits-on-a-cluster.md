@@ -63,3 +63,8 @@ The second run's worst waits came when one committee had 19 voters, so that the 
   That is [the fleet without spare votes](where-the-time-goes.md#what-stands-in-the-way) again, and no fault of the repair.
 - **Voting.** Half had restored after 56 s, but 95% only after 97 s, and the slowest then have the most to replay.
 - **Shares.** A victim took in about 2.5 MB a second, and needed 950 MB where one of 240 needed 560. So 240 validators do not show this target's miss. [Menders](bugs/bug-116-menders-among-960.md) decoded each volume about a dozen times.
+
+## The last run on 960
+
+**The questions.** Only 960 validators can show whether [the menders' fix](bugs/bug-116-menders-among-960.md) meets the targets of the repair. The whole table of faults and a blackout have not been run at that size with this release.
+And are freezes and deaths worse than with 5151f1b8, as one earlier set of runs suggested? So the two take turns on the same machines.
