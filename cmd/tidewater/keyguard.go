@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
 
@@ -21,6 +23,9 @@ func spareKeys(parsed *kong.Context) error {
 		if !isText || flag.PlaceHolder != "FILE" || slices.Contains(keyReaders, flag.Name) {
 			continue
 		}
+		if flag.Name == "out" && parsed.Selected().Name != "genesis" && isGenesis(path) {
+			return usagef("--out: %s is a network's genesis, and is left as it is; name another file", path)
+		}
 		switch err := durable.SpareKey(path); {
 		case errors.Is(err, durable.ErrKey):
 			return usagef("--%s: %w; name another file", flag.Name, err)
@@ -29,4 +34,12 @@ func spareKeys(parsed *kong.Context) error {
 		}
 	}
 	return nil
+}
+
+func isGenesis(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	_, err := config.LoadGenesis(path)
+	return err == nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/durable"
 )
@@ -33,6 +34,19 @@ func TestNoCommandWritesOverAKey(t *testing.T) {
 	for _, path := range []string{"operator.key", "draft"} { // as a configuration might name them
 		if err := durable.WriteFile(path, nil, 0o600); !errors.Is(err, durable.ErrKey) {
 			t.Errorf("writing %s gives %v", path, err)
+		}
+	}
+}
+
+func TestNoCommandWritesOverAGenesis(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := config.WriteGenesis("genesis.json", testnet.New(testnet.Shape{BLS: true}).Genesis); err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range []string{"amend approve proposal.json", "amend propose --status http://127.0.0.1:0", "amend order proposal.json approval.json"} {
+		err := run(t.Context(), &output{stdout: io.Discard}, append(strings.Fields(command), "--out", "genesis.json"))
+		if err == nil || !strings.Contains(err.Error(), "is a network's genesis") {
+			t.Errorf("%s gives %v", command, err)
 		}
 	}
 }

@@ -57,4 +57,4 @@ Volumes on a mender's disk would compete with its votes' syncs. The repair need 
 `TestAMenderThatHasConfirmedInVainIsNotBelievedAgain`, `TestAQuarterIsRepairedAmongLiarsThatAbuseConfirmations` and `TestUnderProtocol6NoMenderConfirmsAndEachIsAwaited` guard the new message.
 
 **What remains.** This does nothing for [the wait to vote](bug-116-one-slow-mender-made-all-slow.md), or for payers' waits before the repairs begin, except that holders have less to do.
-A validator that votes only after 216 s will still not be `complete` in 300. No simulation has those costs, so `TestTheRecordedRepairOfFortyGigabytesMeetsItsTargets` judges the last recorded run, and is expected to fail.
+A validator that votes only after 216 s will still not be `complete` in 300. No simulation has those costs, so no test shows them: only [the benchmark](../../results/fleet/README.md#a-state-of-40-gb) does.
