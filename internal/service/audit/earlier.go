@@ -151,10 +151,10 @@ func (a *auditor) isForeign(first *proof.Header) bool {
 	return first.Height == 1 && first.Previous != a.founding.Network && first.Roster != a.founding.Network
 }
 
-// askPatience bounds the wait for a block outside the stretch that was audited.
+// askPatience bounds the wait for the blocks outside the stretch that was audited.
 const askPatience = 10 * time.Second
 
-// logHas reports whether the new export or a source shows a header, and so all before it, to be of the log.
+// logHas reports whether the new export has a header's block, or a source serves all the blocks from that export's end to it.
 func (a *auditor) logHas(ctx context.Context, h *proof.Header) bool {
 	var b *proof.Block
 	_ = withRecords(a.Files.Raw, func(r *records) { b, _ = r.read(h.Height, nil) })
@@ -163,14 +163,24 @@ func (a *auditor) logHas(ctx context.Context, h *proof.Header) bool {
 	} else if _, givenUp := h.GivenUp(cmp.Or(a.Trust.Roster, a.founding)); givenUp {
 		return false
 	}
+	var exported uint64
+	if _, last, _ := endsOf(a.Files.Raw); last != nil && last.Height < h.Height {
+		exported = last.Height
+	}
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	return slices.ContainsFunc(a.Sources, func(s Source) bool {
 		if end, err := s.Height(ctx); err != nil || end == Unknown || end < h.Height {
 			return false
 		}
-		b, err := s.Block(ctx, h.Height)
-		return err == nil && b.Header.Hash() == h.Hash()
+		for height, hash := h.Height, h.Hash(); height > exported; height-- {
+			b, err := s.Block(ctx, height)
+			if err != nil || b.Header.Hash() != hash {
+				return false
+			}
+			hash = b.Header.Previous
+		}
+		return true
 	})
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -73,5 +74,34 @@ func TestAuditsThatFailLaterLoseNoShorterExport(t *testing.T) {
 	}
 	if _, err := os.Stat(numbered(o.Files.History, 3)); err == nil {
 		t.Error("one failure's output is kept twice")
+	}
+}
+
+// holed has lost one block.
+type holed struct {
+	Source
+	lost uint64
+}
+
+func (h holed) Block(ctx context.Context, height uint64) (*proof.Block, error) {
+	if height == h.lost {
+		return nil, ErrUnavailable
+	}
+	return h.Source.Block(ctx, height)
+}
+
+// The fleet has lost a block, so the auditor audits again up to some earlier one. Its former export has the only copy.
+func TestAShorterAuditKeepsAnExportOfABlockThatTheFleetHasLost(t *testing.T) {
+	s := history(testnet.Shape{}, 20)
+	for seed := range uint64(8) {
+		random, o := rand.New(rand.NewPCG(seed, 1408)), options(s)
+		o.Files = filesIn(t.TempDir())
+		run(t, o)
+		raw, lost := read(t, o.Files.Raw), 5+random.IntN(14)
+		o.Sources, o.Until = []Source{holed{o.Sources[0], uint64(lost)}}, new(s.Blocks[random.IntN(lost-2)].Header.Position)
+		run(t, o)
+		if left, err := os.ReadFile(earlierOf(o.Files.Raw)); string(left) != raw {
+			t.Errorf("seed %d: the only copy of block %d is gone: %v", seed, lost, err)
+		}
 	}
 }

@@ -1,0 +1,13 @@
+# 1407: `--out genesis.json` wrote a proposal over genesis
+
+Date: 2027-01-10. Commit: afa3d460. Status: current.
+
+**Found by** a model that tested the operators' tools, with `amend propose`.
+
+**Cause.** [The guard](bug-208-output-over-a-key.md) of flags that name files knew only keys.
+
+**Fix.** No `--out` may name a file that reads as a genesis (`keyguard.go`). The command that makes one has its own check.
+
+**Cost.** None.
+
+**Test.** `TestNoCommandWritesOverAGenesis` fails without the fix.
