@@ -46,3 +46,6 @@ Profiles of each half minute, in eleven minutes with the hour's seed, then showe
 | The buffer of bulk frames | 2.4 MiB, in one step | [1471](bug-1471-small-frames-kept-a-large-buffer.md) |
 | Segments' indexes | 1.7 MiB an hour, on archives only | [1472](bug-1472-unused-indexes-stayed-in-memory.md) |
 | [Tables for frequent keys](../tables-for-frequent-keys.md) | 2.7 MiB after the second minute | Each of the network's thirteen keys earns a wide one in time. Unchanged |
+
+With those three fixes, 45 minutes with the same seed passed, on two cores: 113 faults and 5.4 million entries. The archive's heap went from 13.8 to 14.8 MiB, where 16.2 would fail, and the gateways' were 4 MiB lower than in the hour.
+Its profiles showed the tables level from the tenth minute on. What it still gained was mostly the buffers for a page of profiles, which grow until a page is full.
