@@ -550,3 +550,5 @@ The two now withhold only their committee's votes, and the limit is 400 ms. In 1
 `TestAGatewayAtTheInstantPeakFitsInItsMemory` keeps the rest, as an expected failure. `TestOnlyABusyProgramGathersMoreGarbage` has the figures of 5151f1b8's pace again.
 
 The black box's judge took a tagger's deposit for an entry that nobody had sent, unless its processor had sent ISO 20022. A first memo in JSON makes one too, as the manual says. A model that tested the core found that, and wrote the change.
+
+`TestServedUpdatesCountAsWork` drew its liars from seed 7640449, and one more kind of message changed what every seed draws. It now plays the very plot that the seed drew before, from a file, with the same limits.

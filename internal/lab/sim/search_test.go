@@ -166,9 +166,13 @@ func playOpenPlot(t *testing.T, name, verdict string) {
 
 func TestShunningLeavesNoScar(t *testing.T) { playOpenPlot(t, "forgers-that-are-shunned", "scar") }
 
-// The liars of this seed ask for hundreds of updates at a time, to no effect. To follow them to their end takes minutes.
+// The liars of this plot ask for hundreds of updates at a time, to no effect. To follow them to their end takes minutes.
 func TestServedUpdatesCountAsWork(t *testing.T) {
-	o := Search(7640449, SearchOptions{}).Outcome
+	plot, err := ReadPlot("testdata/a-flood-of-requests-for-updates.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := plot.Play(Options{})
 	if asked := o.Events["false GetUpdates"]; o.Failure != "" || asked == 0 || asked > 5000 {
 		t.Errorf("it ends after %d requests, with the failure %q", asked, o.Failure)
 	}
