@@ -50,3 +50,15 @@ func TestEveryLinkOfTheManualLeadsToItsSection(t *testing.T) {
 		t.Error("no link was found")
 	}
 }
+
+// Gateways of protocols 3 and 4 leave no record that they saw the log stop, so no processor can speak after those steps.
+func TestTheStepsThatStopAnOldNetworkNameTheWaiver(t *testing.T) {
+	page, err := os.ReadFile("reference/old-ledgers.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	step := regexp.MustCompile(`(?s)\n2\. Start the new release everywhere.*?\n3\. `).Find(page)
+	if !strings.Contains(string(step), "`--waive-silent`") {
+		t.Errorf("the step that starts the validators says: %s", step)
+	}
+}

@@ -576,3 +576,6 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1406: a validator that took a restart order late was shunned for 30 s](bug-1406-a-late-taker-of-an-order-was-shunned.md)
 - [1407: `--out genesis.json` wrote a proposal over genesis](bug-1407-out-wrote-over-genesis.md)
 - [1408: a shorter audit deleted an export with the only copy of a block](bug-1408-a-shorter-audit-deleted-the-only-copy.md)
+- [1450: a gateway that forwards passes on a key from beyond its horizon](bug-1450-a-forwarder-passes-on-a-forgotten-key.md)
+- [1451: one absent bank holds up every wave of `pay`](bug-1451-an-absent-bank-holds-up-a-file.md)
+- [1452: the steps of a straight upgrade left the log stopped](bug-1452-an-upgrades-steps-lacked-the-waiver.md)

@@ -14,3 +14,5 @@ Such a retry is told `forgotten` only after the client's first swap, and look-up
 **Cost.** None.
 
 **Test.** `TestARetryOfAForgottenKeyDoesNotMakeItPending`.
+
+**Expected to fail.** `TestARetryOfAForgottenKeyDoesNotMakeItPendingAtAForwarder` shows what is left under `--forward`.

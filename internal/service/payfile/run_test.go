@@ -20,6 +20,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/service/gateway/api"
 	"github.com/tidewater-ledger/tidewater/internal/service/payfile"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -33,6 +34,8 @@ type world struct {
 	// serial is how long the payee takes over each hold in turn, and delay how long over any.
 	serial, delay time.Duration
 	quick         int // so many holds at first take no time
+	// away has the rows whose bank never answers.
+	away map[string]bool
 	// unlogged has the gateways that have forgotten the key 0, and those at which all stays pending.
 	unlogged map[string]api.Status
 	// The ledger itself rejects so many holds at first, for the reason.
@@ -119,6 +122,9 @@ func (w *world) serveHolds(out *bytes.Buffer, r *http.Request) error {
 		case known || r.URL.Query().Has("only_logged"):
 		case len(w.holds) < w.rejects:
 			w.holds[name] = hold{rejected: true}
+		case w.away[name]:
+			w.log(name)
+			w.holds[name] = hold{end: time.Now().Add(ledger.DefaultTimeLimit), lapses: true}
 		case len(w.holds) < w.quick:
 			w.holds[name] = hold{end: time.Now()}
 		default:
@@ -254,6 +260,22 @@ func TestEachBankAtAProcessorHasItsOwnPace(t *testing.T) {
 			file.Rows[i].To.Index++
 		}
 		w.payAll(t, file, 0, 70*time.Second)
+	})
+}
+
+func TestABankThatIsAwayHoldsUpAFileOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, file := world{away: map[string]bool{}}, routedPayroll(t, 800)
+		for i := 50; i < len(file.Rows); i += 100 {
+			file.Rows[i].To.Processor, w.away[fmt.Sprint("Salary ", i)] = 2, true
+		}
+		began := time.Now()
+		s, err := w.pay(t, file)
+		took := time.Since(began)
+		if err != nil || s.Posted != s.Rows-len(w.away) || took > time.Duration(len(w.away)+1)*ledger.DefaultTimeLimit { // beyond the known miss
+			t.Errorf("after %v the summary is %+v, with %v", took, s, err)
+		}
+		expected.Require(t, took < 2*ledger.DefaultTimeLimit, "the file takes %v", took)
 	})
 }
 
