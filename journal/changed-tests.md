@@ -552,3 +552,12 @@ The two now withhold only their committee's votes, and the limit is 400 ms. In 1
 The black box's judge took a tagger's deposit for an entry that nobody had sent, unless its processor had sent ISO 20022. A first memo in JSON makes one too, as the manual says. A model that tested the core found that, and wrote the change.
 
 `TestServedUpdatesCountAsWork` drew its liars from seed 7640449, and one more kind of message changed what every seed draws. It now plays the very plot that the seed drew before, from a file, with the same limits.
+
+## Two tests of the gateway
+
+A model that wrote neither change read them.
+
+| Test | Verdict |
+|---|---|
+| `TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait`, for [1440](bugs/bug-1440-pay-took-a-doubt-for-unpaid.md) | As strict. Three fixtures now say that their keys were looked up, as a gateway's facts do after every look-up that succeeds, and they demand what they did. Without the rule for a faulty or fenced transaction, those two fail. The state that they had before is in `TestWhoeverOnlyAsksIsToldWhetherTheLogMayHaveATransaction`, which checks only its status |
+| `TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock`, for [862](bugs/bug-862-a-standby-refused-reports-that-it-had.md) | Stricter. The case with a horizon was an expected failure, and must now pass within the same 2 s. It fails without the fix. The new case of skipped blocks is excused only for a wait, and for no other error. Eight runs of eight passed |

@@ -17,6 +17,8 @@ lost the pending transfers of each gateway that started without the order in its
 
 **Test.** `TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder` has a transfer, a memo and a message, and failed without the fix.
 
+Two later suspicions did not show on real processes. A retry that still waits behind a dropped copy is committed, and a writer that was cut off does not pay a copy that was forwarded to it.
+
 **Cost.** A transfer that was answered `pending` before an order must be sent again, as after a gateway's restart.
 
 **Expected to fail.** `TestNoCopyThatWasGivenToSubmitIsPaidAfterAnOrderHasFreedItsRejectedKey` shows the entry of a `Submit` that is logged.

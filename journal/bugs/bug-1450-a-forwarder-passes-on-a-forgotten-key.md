@@ -10,6 +10,7 @@ Date: 2027-01-10. Commit: 1735a326. Status: current.
 So the key is paid only if it never was, and if the writer has a longer horizon or none. That writer would pay it if it were asked directly, and the answer is true.
 `TestAKeyBeyondAForwardersHorizonIsPaidAtMostOnceAndNeverAfterItIsCalledForgotten` draws such cases.
 
-**Open.** No fix has been tried.
+**Tried, and not kept.** With [a patch](../a-forgotten-key-ends-forwarding.patch), a client that queues such a key stops forwarding, and swaps. The key is then `forgotten`.
+But while its long-term key cannot sign, one old key stops all its fresh payments, which it forwards without the patch. That is worse than the bug. A fix must keep such keys out of the queue, and go on forwarding the rest.
 
 **Expected to fail.** `TestAForwarderPassesOnNoKeyThatIsBeyondItsHorizon`.
