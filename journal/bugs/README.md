@@ -579,3 +579,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1450: a gateway that forwards passes on a key from beyond its horizon](bug-1450-a-forwarder-passes-on-a-forgotten-key.md)
 - [1451: one absent bank holds up every wave of `pay`](bug-1451-an-absent-bank-holds-up-a-file.md)
 - [1452: the steps of a straight upgrade left the log stopped](bug-1452-an-upgrades-steps-lacked-the-waiver.md)
+- [1453: a gateway whose deputy had paid in a lost block exited only once](bug-1453-a-deputys-lost-seal-was-overwritten.md)

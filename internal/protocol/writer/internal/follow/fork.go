@@ -60,6 +60,15 @@ func (w *Witness) Keep(s *proof.Sealed, verified bool) {
 	if !verified || s.Header.Height <= w.place.Height {
 		return
 	}
+	if w.keeper != nil {
+		// Another Writer may share the keeper. If an order has given up its seal, that must stay, so that it stops the next start too.
+		if kept := w.keeper.LastSeal(); kept != nil && kept != w.seal {
+			if order, found := kept.Header.GivenUp(w.head.newest); found {
+				w.stopForOrder(order, chain.PlaceOf(&kept.Header))
+				return
+			}
+		}
+	}
 	w.seal, w.place = s, chain.PlaceOf(&s.Header)
 	clear(w.shown)
 	if w.keeper != nil {
