@@ -13,7 +13,7 @@ It exited, and its unit started it again. It then passed `/readyz`, and the comm
 
 **Cost.** One more lock for each seal that is saved.
 
-**What is left.** A second log that no order explains can still replace the deputy's seal, since a higher seal need not show which log it is of. So can an order that lacks an amendment under which the deputy's block was sealed.
+**What is left.** A second log that no order explains can still replace the deputy's seal, since a higher seal need not show which log it is of. By reading, so can an order that lacks an amendment under which the deputy's block was sealed.
 The own client would have to hold the log to the deputy's seals, which 1444 found to be no small change. That was not tried.
 
 **Expected to fail.** `TestASealThatAnotherWriterKeptOfAFirstLogStopsTheNextStart` shows the second log.
