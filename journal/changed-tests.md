@@ -541,13 +541,14 @@ So are the mesh's tests after [633](bugs/bug-633-a-stopped-validators-port-was-t
 `TestSlowSealsDoNotLengthenTheWaitForALostSlot` froze two members, which mostly spoilt a header and lost no slot. So it timed a second try, and missed its 500 ms in 3 of 16 seeds whatever the fence did.
 The two now withhold only their committee's votes, and the limit is 400 ms. In 16 seeds a round waits 236 to 321 ms, and 636 to 712 ms without the rule that it tests.
 
-`TestOneCommitThatNeverComesCostsUnderASecondAndNoLeader` was deleted with the design that it was written for. A second reader found that it passed without that, and it is back. One of its seeds then took 1.002 s, so its limit of a second is listed as an expected failure, with a ceiling of 1.1 s.
+`TestOneCommitThatNeverComesCostsUnderASecondAndNoLeader` was deleted with the design that it was written for. A second reader found that it passed without that, and it is back. One of its seeds then took 1.002 s, so its limit of a second is listed as an expected failure, with a ceiling of 1.1 s. A third reader found that **less strict**: any seed may now take 1.1 s. The original passed until a0c65fe7, where one seed gained 50 ms and another lost 50.
+The same reader found the rules of test/check as strict or stricter, and its coverage thinner: two seeds in three never audit a third of the validators, and one in three never wipes processor 0's gateways.
 `TestItTakesSeveralCommitteesThatAreAVoteShortToCutAnEpoch` replaced TestItTakesThreeCommitteesThatAreAVoteShortToCutAnEpoch, which is removed, since protocol 7 asks for two. A second reader found it as strict.
 
 ## The collector's pace, and the black box's deposits
 
 `TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos` demanded a small heap at any rate of allocation, which [starved a busy gateway](bugs/bug-1400-the-collector-starved-a-busy-gateway.md). It is **less strict**: it now demands that only while the collector needs at most a core.
-`TestAGatewayAtTheInstantPeakFitsInItsMemory` keeps the rest, as an expected failure. `TestOnlyABusyProgramGathersMoreGarbage` has the figures of 5151f1b8's pace again.
+`TestAGatewayAtTheInstantPeakFitsInItsMemory` keeps the rest, as an expected failure. A second reader found nothing that capped the limit once it gave way, or that pinned what a core scans. The tests now do both; none checks that `Limit` reads the runtime's figures rightly. `TestOnlyABusyProgramGathersMoreGarbage` has the figures of 5151f1b8's pace again.
 
 The black box's judge took a tagger's deposit for an entry that nobody had sent, unless its processor had sent ISO 20022. A first memo in JSON makes one too, as the manual says. A model that tested the core found that, and wrote the change.
 

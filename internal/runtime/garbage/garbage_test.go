@@ -9,6 +9,9 @@ import (
 
 const mib = 1 << 20
 
+// aCore is about what one core was seen to scan in a second, in a gateway's traces.
+const aCore = 1024 * mib
+
 func TestOnlyABusyProgramGathersMoreGarbage(t *testing.T) {
 	for _, c := range []struct {
 		live, allocated uint64
@@ -36,7 +39,7 @@ func drawn(random *rand.Rand) usage {
 func TestMoreCoresAndMoreGarbageDoNotEnlargeAHeapOfMemos(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 1000 {
-		if u := drawn(random); u.scans(328*mib) <= scanRate && u.limit(328*mib) != 328*mib {
+		if u := drawn(random); u.scans(328*mib) <= aCore && u.limit(328*mib) != 328*mib {
 			t.Fatalf("%+v gets a limit of %d MiB", u, u.limit(328*mib)/mib)
 		}
 	}
@@ -46,8 +49,17 @@ func TestTheLimitNeverCostsMoreThanACoreThatItCouldSave(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 0))
 	for range 1000 {
 		u := drawn(random)
-		if limit := uint64(u.limit(328 * mib)); u.scans(limit) > scanRate && limit+4*mib < u.live+u.overhead+u.garbage() {
+		if limit := uint64(u.limit(328 * mib)); u.scans(limit) > aCore && limit+4*mib < u.live+u.overhead+u.garbage() {
 			t.Fatalf("%+v gets a limit of %d MiB, and scans %.0f MiB a second", u, limit/mib, u.scans(limit)/mib)
+		}
+	}
+}
+
+func TestALimitThatGivesWayAddsAtMost32MiBForEachCore(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	for range 1000 {
+		if u := drawn(random); uint64(u.limit(328*mib)) > max(328*mib, u.live+u.overhead+max(48*mib, uint64(u.cores)*32*mib)) {
+			t.Fatalf("%+v gets a limit of %d MiB", u, u.limit(328*mib)/mib)
 		}
 	}
 }

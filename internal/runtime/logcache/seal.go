@@ -26,14 +26,16 @@ const sealSlot = 32 << 10
 type SealFile struct {
 	path    string
 	network canon.Hash
-	copied  bool // it was written in another folder
+	// wasStandby is true if a standby wrote the highest seal, in this folder.
+	wasStandby bool
 
-	mu     sync.Mutex
-	last   *proof.Sealed
-	seen   writer.Sighting
-	origin []byte // of the folder
-	next   int    // the offset of the slot that does not have the highest
-	listed bool   // the file's name is known to be durable
+	mu      sync.Mutex
+	last    *proof.Sealed
+	seen    writer.Sighting
+	origin  []byte // of the folder
+	next    int    // the offset of the slot that does not have the highest
+	standby bool   // this run is one
+	listed  bool   // the file's name is known to be durable
 }
 
 // OpenSeal reads a seal's file. One that is missing, torn or of another network holds none.
@@ -47,7 +49,7 @@ func OpenSeal(path string, network canon.Hash) (*SealFile, error) {
 		slot := data[min(offset, len(data)):]
 		if s := f.parse(slot); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
 			f.last, f.next = s, sealSlot-offset
-			f.seen, f.copied = f.parseSighting(slot, s)
+			f.seen, f.wasStandby = f.parseSighting(slot, s)
 		}
 	}
 	return f, nil
@@ -67,7 +69,7 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 
 // parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
 // A copy of the writer's folder has seen what that had. But the original may go on writing, so neither the generation nor the ID is the copy's.
-func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting, copied bool) {
+func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting, wasStandby bool) {
 	var header [3]uint64
 	end, found := readNumbers(slot, len(f.record(s)), &header)
 	if !found {
@@ -75,24 +77,28 @@ func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sigh
 	}
 	seen = writer.Sighting{Height: header[0], Time: int64(header[1]), Generation: header[2]}
 	var c company
-	if _, found := readNumbers(slot, end+stamp.OriginSize, &c); found {
+	var role [1]bool
+	if after, found := readNumbers(slot, end+stamp.OriginSize, &c); found {
 		seen.Folder, seen.Standbys = c.Folder, c.Standbys
+		_, wasStandby = readNumbers(slot, after, &role)
 	}
-	if copied = !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]); copied {
-		seen.Generation, seen.Folder = 0, 0
+	if !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]) {
+		seen.Generation, seen.Folder, wasStandby = 0, 0, false
 	}
-	return seen, copied
+	return seen, wasStandby && role[0]
 }
 
-// StandBy is for a program that starts as a standby. If its folder is a copy, the original was not moved there, and may have seen more since.
-// So the copy has no sighting.
+// StandBy is for a program that starts as a standby, before it notes anything. It keeps only a sighting that a standby made in this very folder.
+// Any other may be in a copy, or a snapshot, of a folder whose writer has seen more since.
 func (f *SealFile) StandBy() {
-	if f.copied {
-		f.NoteSighting(writer.Sighting{})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.standby = true; !f.wasStandby {
+		f.seen = writer.Sighting{}
 	}
 }
 
-// company is the last part of a slot, after the seal's record, the rest of the sighting and the folder's origin.
+// company follows the seal's record, the rest of the sighting and the folder's origin in a slot. Last comes whether a standby wrote them.
 type company struct {
 	Folder   wire.FolderID
 	Standbys wire.Standbys
@@ -176,7 +182,8 @@ func (f *SealFile) write(record []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(withNumbers(append(record, f.origin...), company{f.seen.Folder, f.seen.Standbys}), int64(f.next))
+	record = withNumbers(append(record, f.origin...), company{f.seen.Folder, f.seen.Standbys})
+	_, err = file.WriteAt(withNumbers(record, [1]bool{f.standby}), int64(f.next))
 	if err = errors.Join(err, file.Close()); err != nil || f.listed && missing == nil {
 		return err
 	}

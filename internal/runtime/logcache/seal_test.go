@@ -3,6 +3,7 @@ package logcache
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -109,5 +110,35 @@ func TestACopyOfTheWritersFolderDoesNotHoldItsGeneration(t *testing.T) {
 	}
 	if own, other := open(original).LastSighting(), open(copied).LastSighting(); own.Generation != 3 || other != (writer.Sighting{Height: 1, Time: 2}) {
 		t.Errorf("the folder has %+v, and its copy %+v", own, other)
+	}
+}
+
+// A snapshot of a volume cannot be told from the folder itself, so the same folder stands for it here.
+func TestAStandbyKeepsOnlyASightingThatAStandbyMadeInItsFolder(t *testing.T) {
+	fleet := testnet.New(testnet.Shape{}).Sealer()
+	random, folder, wasStandby := rand.New(rand.NewPCG(1, 1405)), t.TempDir(), false
+	for run := range uint64(100) {
+		standby, copied := random.IntN(2) == 0, random.IntN(4) == 0
+		if former := folder; copied {
+			folder = t.TempDir()
+			if err := os.CopyFS(folder, os.DirFS(former)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f, err := OpenSeal(filepath.Join(folder, "seal"), canon.Hash{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if standby {
+			f.StandBy()
+		}
+		if kept := f.LastSighting().Height == run; run > 0 && kept != (!standby || wasStandby && !copied) {
+			t.Fatalf("run %d: standby %t, after one %t, copied %t, and that it keeps the sighting is %t", run, standby, wasStandby, copied, kept)
+		}
+		f.NoteSighting(writer.Sighting{Height: run + 1, Time: 1})
+		if err := f.KeepSeal(&fleet.Seal().Sealed); err != nil {
+			t.Fatal(err)
+		}
+		wasStandby = standby
 	}
 }
