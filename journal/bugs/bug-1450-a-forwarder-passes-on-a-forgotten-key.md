@@ -1,4 +1,4 @@
-# 1450: a gateway that forwards passes on a key from beyond its horizon
+# 1450: a gateway that forwards passes on a key from beyond its horizon (open)
 
 Date: 2027-01-10. Commit: 1735a326. Status: current.
 
@@ -14,3 +14,5 @@ So the key is paid only if it never was, and if the writer has a longer horizon 
 But while its long-term key cannot sign, one old key stops all its fresh payments, which it forwards without the patch. That is worse than the bug. A fix must keep such keys out of the queue, and go on forwarding the rest.
 
 **Expected to fail.** `TestAForwarderPassesOnNoKeyThatIsBeyondItsHorizon`.
+
+**Cost.** None, since nothing has changed.

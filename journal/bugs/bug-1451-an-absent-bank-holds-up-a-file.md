@@ -1,4 +1,4 @@
-# 1451: one absent bank holds up every wave of `pay`
+# 1451: one absent bank holds up every wave of `pay` (open)
 
 Date: 2027-01-10. Commit: 1735a326. Status: current.
 
@@ -13,3 +13,5 @@ Date: 2027-01-10. Commit: 1735a326. Status: current.
 - Sending that bank's rows last breaks the file's order, by which `pay` finds the rows of an earlier run.
 
 **Expected to fail.** `TestABankThatIsAwayHoldsUpAFileOnlyOnce` takes 160 s of simulated time, where it allows 40.
+
+**Cost.** None, since nothing has changed.
