@@ -84,5 +84,5 @@ We did not try a committee's own commit, earlier drafts, or heights that overlap
 With these rules, where does the time go on 960 validators, when healthy and with nine of thirty down? Eight committees cannot show it: a header there has a quarter as many committees to wait for, and each lane has one stand-in.
 [The table](where-the-time-goes.md#the-table-under-protocol-7) answers that, and says what still stands in the way.
 
-[Two new runs and one old](../results/fleet/README.md#faults) shared those machines. Deaths and restarts cost under half of what they did, and a freeze or thaw cost more. The healthy p99 was 75 to 100 ms worse, and the p50 12 to 16 ms.
+[Two new runs and one old](runs-before-protocol-7s-release.md#faults) shared those machines. Deaths and restarts cost under half of what they did, and a freeze or thaw cost more. The healthy p99 was 75 to 100 ms worse, and the p50 12 to 16 ms.
 So few runs show none of that for certain. The deputies' copies may be the healthy cost, and should be the first thing to time without.

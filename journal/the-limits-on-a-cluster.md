@@ -57,7 +57,7 @@ The second run's worst waits came when one committee had 19 voters, so that the 
 
 ## On 960
 
-[One run](../results/fleet/README.md#a-state-of-40-gb) of e79af60b met only the target for audits. Three things stand in the way:
+[One run](runs-before-protocol-7s-release.md#a-state-of-40-gb) of e79af60b met only the target for audits. Three things stand in the way:
 
 - **Waits.** The p99 was over 2 s for most of the first minute, while about 715 validators voted. The seal's leader was replaced five times in 33 s, and there were two second tries. From 90 s on it was about 1.1 s.
   That is [the fleet without spare votes](where-the-time-goes.md#what-stands-in-the-way) again, and no fault of the repair.
@@ -68,3 +68,10 @@ The second run's worst waits came when one committee had 19 voters, so that the 
 
 **The questions.** Only 960 validators can show whether [the menders' fix](bugs/bug-116-menders-among-960.md) meets the targets of the repair. The whole table of faults and a blackout have not been run at that size with this release.
 And are freezes and deaths worse than with 5151f1b8, as one earlier set of runs suggested? So the two take turns on the same machines.
+
+**The answers,** for 7e22db01, are in [the results](../results/fleet/README.md). The machines ran for under an hour.
+
+- **Freezes are not worse than with 5151f1b8.** They were three times better in both runs, and deaths and restarts about the same. So the earlier difference was most likely the hosts'.
+- **The menders' fix works, and is not enough.** Shards took 0.12 bytes for each sealed byte, where they had taken 0.44 over a shorter row. Half of the wiped were complete after 218 s, under load, where it had been 391 s, partly without. The counters of menders were not collected.
+- **The worst wait in that repair was 16 s, where it had been 6.8.** It came 20 to 80 s after the wipe, mostly before any repair of shares begins, so the menders are not its likely cause. Only about 705 voted, since some fifteen others were too slow, and four leaders of the seal were replaced in that time. It was not traced further.
+- **A blackout is no better at this size:** first receipts after 34 s, against 32. A quorum voted after about 32 s.

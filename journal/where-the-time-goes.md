@@ -92,7 +92,7 @@ Does the program as it ships, with no trace and with an audit, meet each target 
 A first run of that case, with the trace, kept the p99 near 1 s. But 95% of the wiped voted only after about 150 s, none was complete after 320 s, and three machines were lost, two of them with their load's results.
 
 **The second set of machines was much slower.** Hosts took over a fifth of 26 machines' time, against five at most before, and about thirty validators did not vote while nothing was wrong.
-Faults then cost up to 7.9 s. We ran 537f0ad there at once, and it took up to 17 s. Replacing the worst 24 helped only in part, since hosts' load moves. [The results](../results/fleet/README.md) have every run.
+Faults then cost up to 7.9 s. We ran 537f0ad there at once, and it took up to 17 s. Replacing the worst 24 helped only in part, since hosts' load moves. [The results](runs-before-protocol-7s-release.md) have every run.
 
 | 8de303f on those machines: half of the voters / 90% / the last, in ms | Healthy, for 290 s | Nine of thirty frozen, for 20 s |
 |---|---|---|
@@ -114,7 +114,7 @@ One mistake was ours: we cut a region off 35 s after a restart, when 162 validat
 
 ## The table under protocol 7
 
-This is the second run of ee19c93a in [the results](../results/fleet/README.md#faults), which has [the rules for slow seals](a-slow-seal-slows-no-other.md). It had no trace, and agreed with an audit.
+This is the second run of ee19c93a in [the results](runs-before-protocol-7s-release.md#faults), which has [the rules for slow seals](a-slow-seal-slows-no-other.md). It had no trace, and agreed with an audit.
 Hosts took 4% of the median machine and 16% of the ninth decile, and about 22 validators did not vote while nothing was wrong. The limits are counted as above.
 
 | | Healthy, for 37 s | 288 frozen, for 20 s | 288 dead, for 20 s |

@@ -572,7 +572,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [116: a full mender forgot the volumes that were in use](bug-116-a-full-mender-forgot-what-was-in-use.md)
 - [1420: when too few remember an outage, wiped validators want all its blocks whole (open)](bug-1420-too-few-remember-an-outage.md)
 - [1404: a writer's fifth standby was not waited for, and a second log was sealed](bug-1404-a-fifth-standby-was-not-named.md)
-- [1405: a standby on a recent copy of the writer's folder consented to a second log](bug-1405-a-cold-standby-consented.md)
+- [1405: a standby on a recent copy of the writer's folder consented to a second log (partly open)](bug-1405-a-cold-standby-consented.md)
 - [1406: a validator that took a restart order late was shunned for 30 s](bug-1406-a-late-taker-of-an-order-was-shunned.md)
 - [1407: `--out genesis.json` wrote a proposal over genesis](bug-1407-out-wrote-over-genesis.md)
 - [1408: a shorter audit deleted an export with the only copy of a block](bug-1408-a-shorter-audit-deleted-the-only-copy.md)

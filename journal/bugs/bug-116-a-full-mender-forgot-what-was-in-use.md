@@ -58,3 +58,5 @@ Volumes on a mender's disk would compete with its votes' syncs. The repair need 
 
 **What remains.** This does nothing for [the wait to vote](bug-116-one-slow-mender-made-all-slow.md), or for payers' waits before the repairs begin, except that holders have less to do.
 A validator that votes only after 216 s will still not be `complete` in 300. No simulation has those costs, so no test shows them: only [the benchmark](../../results/fleet/README.md#a-state-of-40-gb) does.
+
+**On 960 real validators,** half of the wiped were then complete after 218 s and 85% after 300 s, where none had been. [All four targets are still missed](../the-limits-on-a-cluster.md#the-last-run-on-960).

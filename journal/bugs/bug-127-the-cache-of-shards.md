@@ -25,7 +25,7 @@ The open files that it had counted were its own load's idle connections after a 
 **Left.** With that fix and the same faults, the verdicts no longer showed, and that heap went from 22.5 to 26.2 MiB, where 25.8 would pass. Nothing else grew. Both runs shared their cores with other tests.
 That one series of `TestNothingGrowsUnderLoadAndFaults` was then listed as an expected failure.
 
-**An hour at 92c435c** [failed on that heap](../../results/one-machine/README.md#an-hour-under-faults), which gained a little more than the test excuses. No profile was taken, so we do not know that filters and buffers are all of it.
+**An hour at 92c435c** [failed on that heap](../runs-before-protocol-7s-release.md#an-hour-under-faults), which gained a little more than the test excuses. No profile was taken, so we do not know that filters and buffers are all of it.
 
 **Buffers are now let go** every 10 s, in the client and its writer. `TestTrimmingGivesBackWhatABurstHasLeft` and `TestTrimmingAtAnyMomentLosesNothing` show that. Twenty minutes with that hour's seed then passed, from 23.7 to 26.6 MiB, where 27.1 would fail.
 Profiles of each minute showed two things that still gained: the filters, by 0.1 MiB a minute, and the pool of sockets' buffers, from 7 to 15 of 256 KiB, for a reason that was not found. No hour was run, so that series may still fail.

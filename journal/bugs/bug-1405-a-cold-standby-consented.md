@@ -1,4 +1,4 @@
-# 1405: a standby on a recent copy of the writer's folder consented to a second log
+# 1405: a standby on a recent copy of the writer's folder consented to a second log (partly open)
 
 Date: 2027-01-10. Commit: afa3d460. Status: current.
 
@@ -10,9 +10,12 @@ Date: 2027-01-10. Commit: afa3d460. Status: current.
 
 **Fix.** A gateway that starts with `--standby` keeps only a sighting that a standby made in that very folder (`logcache/seal.go`). It can still show a lost seal.
 The first fix dropped only a copy's. A second tester then sealed a second log with a snapshot of the writer's volume, which is no copy, and with a copy of a folder of 5151f1b8.
+A third did so with a copy that was started with `--forward`. Such a gateway now drops a copy's sighting too. It keeps any other, or an upgrade with everything stopped would need the waiver.
+That tester also found that the second fix erased the folder's ID, so a blackout waited for a deposed gateway that had been given `--standby`. It keeps the ID now.
 
 **Cost.** A gateway loses its say if it is first given `--standby` during a blackout, or has that flag and is moved or upgraded during one. Each slot of the seal's file has 33 more bytes.
 
-**Left.** A copy that is started without that flag, and a snapshot of the volume of a standby that had taken over, are gateways that were [set back too](bug-101-unmarked-backups.md).
+**Open.** Three spares still consent: a copy that is started with neither flag, a snapshot of the writer's volume that is started without `--standby`, and a snapshot of the volume of a standby that had taken over.
+A snapshot has the very bytes that the original would have after a blackout, and that must go on without operators. A copy is also how a folder is moved. `TestAStandbyOnASnapshotOfAnothersVolumeHasNoSighting` is expected to fail.
 
 **Tests.** `TestAColdStandbyOnARecentCopyDoesNotConsent` and `TestAStandbyKeepsOnlyASightingThatAStandbyMadeInItsFolder` fail without the fix.

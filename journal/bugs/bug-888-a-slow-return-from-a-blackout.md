@@ -3,7 +3,7 @@
 Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **How it showed.** A model that tested 960 validators killed them all for 5 s, on a log of 53 million transfers with no checkpoint yet. The first receipts came 32 s after the restart, against a target of 12.
-Waits reached 52 s, where 46 s are promised at the very worst, and the backlog had not gone after 50 s. That was [one run](../../results/fleet/README.md#the-highest-rate-overload-and-a-blackout), just after an overload in which about seventy validators had fallen behind.
+Waits reached 52 s, where 46 s are promised at the very worst, and the backlog had not gone after 50 s. That was [one run](../runs-before-protocol-7s-release.md#a-blackout), just after an overload in which about seventy validators had fallen behind.
 
 **Cause.** It repeats on 240 validators, once they have 150 million accounts and 42 million transfers since their last checkpoint. [The trace](../the-limits-on-a-cluster.md#a-blackout) has three parts:
 

@@ -11,7 +11,7 @@ import (
 
 // A standby's folder is a copy of the writer's, from shortly before the snapshots. The writer has gone on since, and is started last.
 func TestAColdStandbyOnARecentCopyDoesNotConsent(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		memfleet.Test(t, "--committees=1 --committee-size=4 --processors=2 --accounts=100", func(t *testing.T, f *memfleet.Fleet) {
 			d := &disaster{Fleet: f, t: t, random: rand.New(rand.NewPCG(seed, 1405))}
 			d.mains = []*memfleet.Gateway{f.Gateway(0, gateway.Config{})}
@@ -26,7 +26,7 @@ func TestAColdStandbyOnARecentCopyDoesNotConsent(t *testing.T) {
 			d.mustPay("after the snapshots", 0)
 			time.Sleep(3 * time.Second)
 			d.stopAll()
-			cold := f.Gateway(0, gateway.Config{Standby: true})
+			cold := f.Gateway(0, gateway.Config{Standby: seed%2 == 0, Forward: seed%2 == 1})
 			cold.Restore(copied)
 			for _, restore := range snapshots {
 				restore()

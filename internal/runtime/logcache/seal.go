@@ -26,8 +26,7 @@ const sealSlot = 32 << 10
 type SealFile struct {
 	path    string
 	network canon.Hash
-	// wasStandby is true if a standby wrote the highest seal, in this folder.
-	wasStandby bool
+	wrote   author // of the highest seal, when the file was opened
 
 	mu      sync.Mutex
 	last    *proof.Sealed
@@ -49,7 +48,7 @@ func OpenSeal(path string, network canon.Hash) (*SealFile, error) {
 		slot := data[min(offset, len(data)):]
 		if s := f.parse(slot); s != nil && (f.last == nil || s.Header.Height > f.last.Header.Height) {
 			f.last, f.next = s, sealSlot-offset
-			f.seen, f.wasStandby = f.parseSighting(slot, s)
+			f.seen, f.wrote = f.parseSighting(slot, s)
 		}
 	}
 	return f, nil
@@ -69,23 +68,24 @@ func (f *SealFile) parse(slot []byte) *proof.Sealed {
 
 // parseSighting reads what follows a seal's record. A release that wrote no sighting has only the seal to vouch by.
 // A copy of the writer's folder has seen what that had. But the original may go on writing, so neither the generation nor the ID is the copy's.
-func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting, wasStandby bool) {
+func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sighting, wrote author) {
 	var header [3]uint64
 	end, found := readNumbers(slot, len(f.record(s)), &header)
 	if !found {
-		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}, false
+		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}, author{}
 	}
 	seen = writer.Sighting{Height: header[0], Time: int64(header[1]), Generation: header[2]}
 	var c company
 	var role [1]bool
 	if after, found := readNumbers(slot, end+stamp.OriginSize, &c); found {
 		seen.Folder, seen.Standbys = c.Folder, c.Standbys
-		_, wasStandby = readNumbers(slot, after, &role)
+		_, found = readNumbers(slot, after, &role)
+		wrote.standby = found && role[0]
 	}
-	if !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]) {
-		seen.Generation, seen.Folder, wasStandby = 0, 0, false
+	if wrote.elsewhere = !stamp.IsOrigin(filepath.Dir(f.path), slot[end:]); wrote.elsewhere {
+		seen.Generation, seen.Folder = 0, 0
 	}
-	return seen, wasStandby && role[0]
+	return seen, wrote
 }
 
 // StandBy is for a program that starts as a standby, before it notes anything. It keeps only a sighting that a standby made in this very folder.
@@ -93,10 +93,20 @@ func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sigh
 func (f *SealFile) StandBy() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.standby = true; !f.wasStandby {
-		f.seen = writer.Sighting{}
+	if f.standby = true; !f.wrote.standby || f.wrote.elsewhere {
+		f.seen = writer.Sighting{Folder: f.seen.Folder} // which the writer may be waiting for
 	}
 }
+
+// Forward is StandBy for a program that forwards. That may be the writer whatever its last run was, so it drops only the sighting of a copy.
+func (f *SealFile) Forward() {
+	if f.wrote.elsewhere {
+		f.NoteSighting(writer.Sighting{})
+	}
+}
+
+// author is what a slot shows of the run that wrote it.
+type author struct{ standby, elsewhere bool }
 
 // company follows the seal's record, the rest of the sighting and the folder's origin in a slot. Last comes whether a standby wrote them.
 type company struct {

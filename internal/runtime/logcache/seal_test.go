@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/writer"
@@ -135,10 +136,33 @@ func TestAStandbyKeepsOnlyASightingThatAStandbyMadeInItsFolder(t *testing.T) {
 		if kept := f.LastSighting().Height == run; run > 0 && kept != (!standby || wasStandby && !copied) {
 			t.Fatalf("run %d: standby %t, after one %t, copied %t, and that it keeps the sighting is %t", run, standby, wasStandby, copied, kept)
 		}
-		f.NoteSighting(writer.Sighting{Height: run + 1, Time: 1})
+		if id := f.LastSighting().Folder; run > 0 && (id == 7) == copied {
+			t.Fatalf("run %d: the folder has the ID %d, and that it is a copy is %t", run, id, copied)
+		}
+		f.NoteSighting(writer.Sighting{Height: run + 1, Time: 1, Folder: 7})
 		if err := f.KeepSeal(&fleet.Seal().Sealed); err != nil {
 			t.Fatal(err)
 		}
 		wasStandby = standby
 	}
+}
+
+// The volume of a standby that has taken over is cloned, and the original goes on. The clone has the same folder, as that was.
+func TestAStandbyOnASnapshotOfAnothersVolumeHasNoSighting(t *testing.T) {
+	fleet, path := testnet.New(testnet.Shape{}).Sealer(), filepath.Join(t.TempDir(), "seal")
+	open := func() *SealFile {
+		f, err := OpenSeal(path, canon.Hash{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.StandBy()
+		return f
+	}
+	original := open()
+	original.NoteSighting(writer.Sighting{Height: 1, Time: 1, Generation: 1})
+	if err := original.KeepSeal(&fleet.Seal().Sealed); err != nil {
+		t.Fatal(err)
+	}
+	seen := open().LastSighting()
+	expected.Require(t, seen.Time == 0, "it speaks for height %d", seen.Height)
 }
