@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/node"
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
@@ -80,5 +81,28 @@ func TestAValidatorThatTakesAnOrderLateIsHeardAtOnce(t *testing.T) {
 		if time.Sleep(10 * time.Second); status(early[0]).Height <= order.Since.Height {
 			d.t.Error("nothing is sealed 10 s after a quorum has the order")
 		}
+	})
+}
+
+func TestAnOrderBeginsThoughMostValidatorsAreRestoredAfterItsProposal(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		d.trade(2)
+		first := d.Validators[0]
+		stop(d.Validators)
+		first.MarkRestored()
+		first.Start()
+		time.Sleep(5 * time.Second)
+		order := d.Order(first, founding.Changes{})
+		time.Sleep(time.Minute)
+		for _, v := range d.Validators[1:] {
+			v.LoseMachine()
+			v.MarkRestored()
+		}
+		for _, v := range d.Validators {
+			v.Give(order)
+		}
+		start(d.Validators)
+		time.Sleep(20 * time.Second)
+		expected.Require(d.t, status(first).Height > order.Since.Height, "nothing is sealed")
 	})
 }
