@@ -10,7 +10,7 @@ Date: 2027-01-10. Commit: afa3d460. Status: current.
 
 **Fix.** A gateway that starts with `--standby` keeps only a sighting that a standby made in that very folder (`logcache/seal.go`). It can still show a lost seal.
 The first fix dropped only a copy's. A second tester then sealed a second log with a snapshot of the writer's volume, which is no copy, and with a copy of a folder of 5151f1b8.
-A third did so with a copy that was started with `--forward`. Such a gateway now drops a copy's sighting too. It keeps any other, or an upgrade with everything stopped would need the waiver.
+A third did so with a copy that was started with `--forward`. Such a gateway now drops a copy's sighting too. So it does on a folder of 5151f1b8, which may be a copy. Upgrading half of the processors' forwarding gateways during a blackout therefore needs the waiver.
 That tester also found that the second fix erased the folder's ID, so a blackout waited for a deposed gateway that had been given `--standby`. It keeps the ID now.
 
 **Cost.** A gateway loses its say if it is first given `--standby` during a blackout, or has that flag and is moved or upgraded during one. Each slot of the seal's file has 33 more bytes.

@@ -72,7 +72,7 @@ func (f *SealFile) parseSighting(slot []byte, s *proof.Sealed) (seen writer.Sigh
 	var header [3]uint64
 	end, found := readNumbers(slot, len(f.record(s)), &header)
 	if !found {
-		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}, author{}
+		return writer.Sighting{Height: s.Header.Height, Time: s.Header.Time}, author{elsewhere: true} // for all that is known
 	}
 	seen = writer.Sighting{Height: header[0], Time: int64(header[1]), Generation: header[2]}
 	var c company

@@ -166,3 +166,18 @@ func TestAStandbyOnASnapshotOfAnothersVolumeHasNoSighting(t *testing.T) {
 	seen := open().LastSighting()
 	expected.Require(t, seen.Time == 0, "it speaks for height %d", seen.Height)
 }
+
+// A release that wrote no sighting wrote no origin either.
+func TestAForwarderHasNoSightingInAFolderThatMayBeACopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "seal")
+	if err := os.WriteFile(path, new(SealFile).record(&testnet.New(testnet.Shape{}).Sealer().Seal().Sealed), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f, err := OpenSeal(path, canon.Hash{})
+	if err != nil || f.LastSighting().Height == 0 {
+		t.Fatalf("the seal is not read: %v", err)
+	}
+	if f.Forward(); f.LastSighting().Height != 0 {
+		t.Errorf("it speaks for %+v", f.LastSighting())
+	}
+}
