@@ -258,6 +258,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [`pay` refuses a row that has a second reading](ambiguous-rows.md): lists of currencies and identifiers told money from references.
 - [Past runs](past-runs.md): what each series on many machines showed, and which commit has its files.
 - [Runs of the builds between 537f0ad and this release](runs-before-protocol-7s-release.md): the results that later runs replaced.
+- [The last check of this release](the-last-check-of-protocol-7.md): every promise, the scripts of earlier bugs, and what was not judged.
 - [Tests that were changed](changed-tests.md): each one since c7b185c, with its reason.
 - [A second reading of the tests that have changed since 537f0ad](second-reading-of-changed-tests.md): what is less strict, and what was restored.
 - [Restarts and freezes in a wide fleet, checked from outside](restarts-in-a-wide-fleet.md): no wrong answer among 56 and 84 validators, and all voted again.
