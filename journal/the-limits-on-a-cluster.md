@@ -69,7 +69,7 @@ The second run's worst waits came when one committee had 19 voters, so that the 
 **The questions.** Only 960 validators can show whether [the menders' fix](bugs/bug-116-menders-among-960.md) meets the targets of the repair. The whole table of faults and a blackout have not been run at that size with this release.
 And are freezes and deaths worse than with 5151f1b8, as one earlier set of runs suggested? So the two take turns on the same machines.
 
-**The answers,** for 7e22db01, are in [the results](../results/fleet/README.md). The machines ran for under an hour.
+**The answers,** for 454b67a9, are in [the results](../results/fleet/README.md). The machines ran for under an hour.
 
 - **Freezes are not worse than with 5151f1b8.** They were three times better in both runs, and deaths and restarts about the same. So the earlier difference was most likely the hosts'.
 - **The menders' fix works, and is not enough.** Shards took 0.12 bytes for each sealed byte, where they had taken 0.44 over a shorter row. Half of the wiped were complete after 218 s, under load, where it had been 391 s, partly without. The counters of menders were not collected.
