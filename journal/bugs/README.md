@@ -555,6 +555,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1472: the indexes of old segments stayed in memory](bug-1472-unused-indexes-stayed-in-memory.md)
 - [1490: a UETR that got RJCT beside a malformed TxId was paid later](bug-1490-a-malformed-identifier-left-the-other-free.md)
 - [1491: a gateway that is learning takes over 2 s to say what it cannot do (open)](bug-1491-a-learning-gateway-is-slow-to-say-so.md)
+- [1500: a renewed watch lost events](bug-1500-a-renewed-watch-lost-events.md)
 - [1441: a run of `pay` that outlasted an order called lost rows posted](bug-1441-pay-called-lost-rows-posted.md)
 - [1442: one forgotten rejection kept `pay` from paying a file's lost rows](bug-1442-a-forgotten-rejection-stopped-pay.md)
 - [1443: results that a spreadsheet had saved let `pay` pay a rejected row](bug-1443-resaved-results-paid-a-rejected-row.md)

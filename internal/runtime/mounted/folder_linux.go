@@ -45,7 +45,8 @@ func (w *folderWatch) watch(links []string, target string) {
 		}
 		w.begun, w.last = true, map[entry]event{}
 	}
-	const changes = syscall.IN_CREATE | syscall.IN_MODIFY | syscall.IN_DELETE | syscall.IN_MOVE
+	// Without IN_MASK_ADD the kernel clears the mask of a folder that is watched already, and drops its events until it has set the new one.
+	const changes = syscall.IN_CREATE | syscall.IN_MODIFY | syscall.IN_DELETE | syscall.IN_MOVE | syscall.IN_MASK_ADD
 	w.path = nil
 	for _, path := range append(slices.Clip(links), target) {
 		watch, _ := syscall.InotifyAddWatch(w.fd, filepath.Dir(path), changes) // a folder keeps its number, and a failure gives -1

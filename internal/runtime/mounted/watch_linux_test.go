@@ -231,6 +231,35 @@ func TestAReadingThatMeetsAPlacingSpoilsNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestAWatchThatIsRenewedMissesNoEvent(t *testing.T) {
+	s := &site{t: t, top: t.TempDir(), look: func() {}}
+	var w folderWatch
+	defer w.close()
+	w.watch(nil, s.top+"/d")
+	var ended atomic.Bool
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	defer ended.Store(true)
+	renewing.Go(func() {
+		for !ended.Load() {
+			w.watch(slices.Repeat([]string{s.top + "/link"}, 40), s.top+"/d")
+		}
+	})
+	const renames = 5000 // whose events all fit in the kernel's queue
+	name := s.write(s.fresh(s.top), "")
+	for range renames {
+		next := s.fresh(s.top)
+		s.do(os.Rename(name, next))
+		name = next
+	}
+	ended.Store(true)
+	renewing.Wait()
+	w.drain()
+	if want := uint64(1 + 2*renames); w.events != want {
+		t.Errorf("it has seen %d events of %d", w.events, want)
+	}
+}
+
 func TestATextIsUnfinishedForAsLongAsItsWriterHasItOpen(t *testing.T) {
 	for name, place := range placings {
 		s := &site{t: t, top: t.TempDir(), look: func() {}}
