@@ -7,13 +7,18 @@ It exited, and its unit started it again. It then passed `/readyz`, and the comm
 
 **Cause.** Both clients keep their seals in one file, which goes only by height. The own client had seen no lost block, and wrote over the deputy's seal before the exit.
 
-**Fix.** Before a client saves a seal, it looks at one that another has put in the file. If an order has given that up, it stops and leaves it there. Every start makes the same check.
+**Fix.** A client holds the log to a seal that another has put in the file. It compares each block with it, and asks for that height before it skips any for a horizon. If the log lacks that seal, or an order has given it up,
+the client stops and leaves it there. Every start makes the same check. The first fix looked only for an order, and so missed a second log, and an order that lacked an amendment of the deputy's block.
 
-**Test.** `TestADeputysSealThatAnOrderGaveUpStopsEveryStart` failed without the fix.
+**Tests.** `TestADeputysSealThatAnOrderGaveUpStopsEveryStart` failed without the first fix. `TestASealThatAnotherWriterKeptOfAFirstLogStopsTheNextStart` draws both logs' lengths, an amendment and a skip.
+With only the first fix it failed in 28 of its 30 seeds with a second log. Without the question before a skip it fails in 6.
 
-**Cost.** One more lock for each seal that is saved.
+**Cost.** One more lock for each block.
 
-**What is left.** A second log that no order explains can still replace the deputy's seal, since a higher seal need not show which log it is of. By reading, so can an order that lacks an amendment under which the deputy's block was sealed.
-The own client would have to hold the log to the deputy's seals, which 1444 found to be no small change. That was not tried.
+**What is left.** The file has only the highest seal. If one client has saved a seal of a second log, and the other then answers from a lower block of the first, nothing is saved of that block.
+That takes two logs that run at once, or a client that is seconds late with blocks that it has received. The gateway still exits once, when that client meets the second log.
 
-**Expected to fail.** `TestASealThatAnotherWriterKeptOfAFirstLogStopsTheNextStart` shows the second log.
+**What else was weighed.** A file for each client would keep that seal, but each start would have to prove an old header that the index has passed, which pruned validators may not have.
+Holding answers until both clients agree would make a learning client wait for the present before it answers any retry.
+
+**Expected to fail.** `TestAnAnswerBelowAnotherWritersSealOfASecondLogStopsTheNextStart` shows it.

@@ -29,6 +29,7 @@ type Witness struct {
 	started time.Time
 
 	probes map[ledger.ValidatorID]*probe
+	fellow fellow
 	showing
 	objecting
 	watching
@@ -60,14 +61,8 @@ func (w *Witness) Keep(s *proof.Sealed, verified bool) {
 	if !verified || s.Header.Height <= w.place.Height {
 		return
 	}
-	if w.keeper != nil {
-		// Another Writer may share the keeper. If an order has given up its seal, that must stay, so that it stops the next start too.
-		if kept := w.keeper.LastSeal(); kept != nil && kept != w.seal {
-			if order, found := kept.Header.GivenUp(w.head.newest); found {
-				w.stopForOrder(order, chain.PlaceOf(&kept.Header))
-				return
-			}
-		}
+	if w.stopsForFellow(s) {
+		return
 	}
 	w.seal, w.place = s, chain.PlaceOf(&s.Header)
 	clear(w.shown)
@@ -150,7 +145,7 @@ func (w *Witness) stopForOrder(order ledger.Restart, reached chain.Place) {
 func (w *Witness) OnBlock(s *proof.Sealed, present bool) {
 	if p, found := w.excluder(&s.Header); found {
 		w.stop(p, s)
-	} else if present {
+	} else if !w.stopsForFellow(s) && present {
 		for _, p := range w.held() {
 			if p.Height > s.Header.Height {
 				w.stop(p, s)

@@ -66,6 +66,9 @@ func (s *Seek) Requests(yield func(*Request) bool) {
 // One that it has yet to come to is compared in passing.
 func (s *Seek) compared() bool {
 	top := s.witness.highest()
+	if other := s.witness.fellowsLast().place; other.Height > top.Height {
+		top = other
+	}
 	if top.Height == 0 || top.Height > s.old.Height {
 		return true
 	}
