@@ -581,3 +581,5 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1451: one absent bank holds up every wave of `pay`](bug-1451-an-absent-bank-holds-up-a-file.md)
 - [1452: the steps of a straight upgrade left the log stopped](bug-1452-an-upgrades-steps-lacked-the-waiver.md)
 - [1453: a gateway whose deputy had paid in a lost block exited only once](bug-1453-a-deputys-lost-seal-was-overwritten.md)
+- [1520: an arrival that could not be read held back every later order](bug-1520-an-unread-arrival-lasted-for-good.md)
+- [1521: `pay` took quadratic time over refusals that have no position](bug-1521-pay-searched-its-refusals-one-by-one.md)

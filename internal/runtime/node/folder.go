@@ -131,7 +131,7 @@ func (n *node) settleFolder() error {
 	}
 	arrived, elsewhere := n.readArrival()
 	if !n.stamps.Unbroken() {
-		arrived = arrival{date: time.Now().Unix()}
+		arrived = arrival{date: time.Now().Unix(), unsure: arrived.unsure}
 		n.noteArrival(arrived)
 	} else if elsewhere {
 		n.noteArrival(arrived)
@@ -142,7 +142,8 @@ func (n *node) settleFolder() error {
 			n.staleOrder = true
 			return nil
 		}
-		n.noteArrival(arrival{arrived.date, given.Trust.Roster.Hash.String()})
+		arrived.marked = given.Trust.Roster.Hash.String()
+		n.noteArrival(arrived)
 	}
 	if err := n.stamps.Settle(n.log); err != nil {
 		return fmt.Errorf("stamping %s: %w", n.setup.DataDir, err)

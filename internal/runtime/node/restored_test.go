@@ -8,10 +8,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
+	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
+	"github.com/tidewater-ledger/tidewater/internal/runtime/anchors"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/config"
 	"github.com/tidewater-ledger/tidewater/internal/runtime/store"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // /dev/null refuses every sync, and the store never opens a file of this name.
@@ -48,7 +54,7 @@ func TestAMarkWithoutAFolderReachesEveryLaterStart(t *testing.T) {
 		service.DataDir, service.Key, service.RosterFile = t.TempDir(), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "roster.json")
 		runPuppet(t, &service, nil)
 		n := &node{setup: &service}
-		must(t, n.writeArrival(arrival{1, "an order"}))
+		must(t, n.writeArrival(arrival{date: 1, marked: "an order"}))
 		service.DataDir = t.TempDir()
 		byHand, marked := service, time.Now().Unix()
 		if given&1 == 0 {
@@ -61,7 +67,7 @@ func TestAMarkWithoutAFolderReachesEveryLaterStart(t *testing.T) {
 			service.RosterFile = filepath.Join(t.TempDir(), "roster.json")
 			runPuppet(t, &service, nil)
 		}
-		if a := readArrivalFile(n.arrivalBeside(service.RosterFile)); a.date < marked || a.marked != "" {
+		if a, _ := readArrivalFile(n.arrivalBeside(service.RosterFile)); a.date < marked || a.marked != "" {
 			t.Errorf("case %d: it was marked at %d, and has arrived at %+v", given, marked, a)
 		}
 	}
@@ -99,4 +105,55 @@ func TestRootsCommandsLeaveAFolderToItsOwner(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+// No link is followed, since the owner may have planted it. And a command gives the files only when it ends.
+func TestRootsCommandsLeaveEveryPartOfAFolderToItsOwner(t *testing.T) {
+	const user = 65532
+	network := testnet.New(testnet.Shape{})
+	rootsFiles := func(folder string) (names []string) {
+		must(t, filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
+			info, err := os.Stat(path)
+			if err == nil && statOf(info).Uid != user {
+				names = append(names, info.Name())
+			}
+			return err
+		}))
+		return names
+	}
+	give := func(t *testing.T, folder string) {
+		if err := filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, user, user) }); err != nil {
+			t.Skip("it takes root:", err)
+		}
+	}
+	t.Run("behind a link", func(t *testing.T) {
+		setup, elsewhere := idleSetup(t, network), filepath.Join(t.TempDir(), "log")
+		give(t, setup.DataDir)
+		must(t, os.Rename(filepath.Join(setup.DataDir, "log"), elsewhere))
+		must(t, os.Symlink(elsewhere, filepath.Join(setup.DataDir, "log")))
+		_, err := MarkRestored(setup, slog.New(slog.DiscardHandler))
+		must(t, err)
+		left := rootsFiles(elsewhere)
+		expected.Require(t, left == nil, "these are root's: %v", left)
+	})
+	t.Run("when killed", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(testnet.Start))
+			setup := idleSetup(t, network)
+			setup.Genesis = filepath.Join(t.TempDir(), "genesis.json")
+			must(t, anchors.Write(setup.RosterFile, network.Trust()))
+			give(t, setup.DataDir)
+			var left []string // as a kill would leave them while a block is read
+			asked := false
+			donor := store.Donor{Block: func(uint64) (*proof.Block, error) {
+				left, asked = rootsFiles(setup.DataDir), true
+				return nil, catchup.ErrFuture
+			}}
+			_, err := Import(t.Context(), setup, slog.New(slog.DiscardHandler), store.Import{Heights: catchup.Span{First: 1, Last: 9}, Donors: []store.Donor{donor}})
+			if !asked {
+				t.Fatal(err)
+			}
+			expected.Require(t, left == nil, "these are root's: %v", left)
+		})
+	})
 }

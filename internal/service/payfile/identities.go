@@ -22,14 +22,22 @@ const identitiesSuffix = ".ids"
 
 // identities has those of the rows that were turned down at each position. No position is used twice, even after a restart order.
 // A refusal that came without one is under the stepOf its run, both by its identity and by its looks.
+// There may be millions of those, so each list is sorted.
 type identities map[uint64][]ledger.Key
+
+func compareKeys(a, b ledger.Key) int { return bytes.Compare(a[:], b[:]) }
+
+func (all identities) has(position uint64, identity ledger.Key) bool {
+	_, found := slices.BinarySearchFunc(all[position], identity, compareKeys)
+	return found
+}
 
 // stepOf returns a position that no entry has, and that is the same from one order until the next.
 func stepOf(position uint64) uint64 { return position - position%ledger.PositionStep }
 
 // isRecent reports whether a refusal without a position is known to have come since the last order, and none like it before.
 func (all identities) isRecent(r *record, now uint64, earlier map[ledger.Key]record) bool {
-	return r.looks != (ledger.Key{}) && earlier[r.looks].status == "" && slices.Contains(all[stepOf(now)], r.looks)
+	return r.looks != (ledger.Key{}) && earlier[r.looks].status == "" && all.has(stepOf(now), r.looks)
 }
 
 func appendIdentity(text []byte, position uint64, identity ledger.Key) []byte {
@@ -50,6 +58,9 @@ func (all identities) read(results string) ([]byte, error) {
 			bytes.Equal(line, appendIdentity(nil, position, ledger.Key(identity))) {
 			all[position] = append(all[position], ledger.Key(identity))
 		}
+	}
+	for _, some := range all {
+		slices.SortFunc(some, compareKeys)
 	}
 	return text, err
 }
@@ -74,7 +85,7 @@ func (f *File) saveIdentities(results string) error {
 	text, err := known.read(results)
 	var added []byte
 	add := func(position uint64, identity ledger.Key) {
-		if !slices.Contains(known[position], identity) {
+		if !known.has(position, identity) {
 			added = appendIdentity(added, position, identity)
 		}
 	}

@@ -105,3 +105,26 @@ func TestARefusalWithoutAPositionWithholdsOnlyAfterALaterOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestEachOfManyRefusalsWithoutAPositionIsKnownToBeRecent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pay := func(file *payfile.File) {
+			g := &forgetful{Rand: rand.New(rand.NewPCG(0, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 2, position: 2*ledger.PositionStep + 7}
+			must(t, file.Pay(t.Context(), &api.Caller{URL: "http://gateway", HTTP: &http.Client{Transport: g}}, time.Minute))
+		}
+		first, file := table(t, 500), table(t, 500)
+		pay(first)
+		for i := range first.Rows {
+			first.Rows[i].Status, first.Rows[i].Position, first.Rows[i].Outcome = api.Conflict, 0, ""
+		}
+		results, err := first.Save(filepath.Join(t.TempDir(), "paid.csv"))
+		must(t, err)
+		file.Earlier = []string{results}
+		pay(file)
+		for i, row := range file.Rows {
+			if row.Status == payfile.Withheld {
+				t.Fatalf("row %d is withheld, although no order has come since its refusal", i)
+			}
+		}
+	})
+}
