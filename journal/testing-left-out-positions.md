@@ -30,3 +30,5 @@ Statements, camt.053, net positions, cursors, `min_position`, proofs of balances
 It did not try pruning, lying validators or high load, and left coded history to `TestCodedHistoryIsRestartedFromBackups`.
 By reading only: an order that follows none of an earlier one, because nobody knows of that any more, leaves out the same positions, and so uses that one's lost positions again.
 An audit that meets a damaged copy of the order's own block names the first left-out position as the bad one.
+That is left only where its header cannot be decoded, and the audit has no anchor: two bits of each of one such block's 2,434 bytes were flipped in turn, and only one, in its protocol, gave a wrong position.
+Nothing before that block tells of the order. A part of `TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions` is expected to fail.

@@ -25,3 +25,4 @@ The page counts once it has its sealed hash, and peers then fetch it. That takes
 `TestAProfileThatIsDamagedInEveryCopyIsReadFromItsBlock` fails without it.
 
 **What remains.** A profile that was imported at the founding is in no block. If every copy of it is destroyed, and it is not coded, only a backup has it.
+The same goes for a block, and `TestABlockThatIsDestroyedEverywhereIsRebuilt` is expected to fail.

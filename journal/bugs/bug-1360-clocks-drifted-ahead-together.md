@@ -22,7 +22,7 @@ Date: 2027-01-10. Commit: 20c686d4. Status: current.
 An earlier attempt was dropped for that cost. A client that objects sends 50 small messages a second, and so keeps dialling the whole fleet. Clients of 5151f1b8 never object, and nor does one that starts when the log is over 15 s ahead already.
 
 **Tests.** `TestClocksThatDriftAheadTogetherAreDoubted` draws the processors, the liars and the drift, and fails without the fix. `TestWhoseObjectionsStopAValidator`, `TestObjectionsThatAreNotRepeatedDoNotAddUp`
-and `TestAWriterTellsTheTimeUnaskedOnlyToALogThatHasRunAhead` bound it.
+and `TestAWriterTellsTheTimeUnaskedOnlyToALogThatHasRunAhead` bound it. `TestSlowClocksOfMostProcessorsDoNotStopTheLog` shows the cost, and is expected to fail.
 
 **What no fix can mend.** In one run, every machine of the scheme is off for a day. In another, all are off for a second, and come back with clocks that are a day fast. Each program has the same disk, reads the same clock and gets the same messages in both.
 The first run must seal the new time, or no blackout would ever end. So the second seals it too. Only a clock outside the scheme could differ, and the same holds once that shares the error.

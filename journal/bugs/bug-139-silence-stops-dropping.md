@@ -28,3 +28,5 @@ Extra shards for the silent were weighed again with [the panel](../coding-once.m
 `TestCodedHistoryIsDroppedSafelyWhileAThirdIsSilent` runs the simulator, and `TestBlocksAreDroppedWhileAQuarterIsDown` real processes.
 
 **Cost.** While validators are silent, a disk in a full fleet grows by 6/81 of the log, in place of a 78th. [Extra shards](../extra-shards.md) has the other costs, none of which was timed.
+
+**Left.** Before protocol 7 nothing is dropped while they are silent. In a small fleet blocks are dropped, but the shards that replace them are as large. Both cases of `TestSilenceDoesNotMakeEveryDiskGrowWithTheWholeLog` are expected to fail.

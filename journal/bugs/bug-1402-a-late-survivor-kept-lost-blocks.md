@@ -17,4 +17,4 @@ If the new log is no higher than its own, it cannot restore, and stops. It now g
 
 **Cost.** Such a survivor restores the checkpoint twice. Without an anchor, one whose lost log is as high as the new one still stops: to it, that fleet looks like a thief's.
 
-**Test.** `TestASurvivorThatKnowsTooFewKeysGivesUpItsLostBlocks` has both cases, and each fails without the fix.
+**Test.** `TestASurvivorThatKnowsTooFewKeysGivesUpItsLostBlocks` has both cases, and each fails without the fix. `TestASurvivorWithoutAnAnchorGivesUpALostLogThatIsAsHighAsTheNewOne` is expected to fail.

@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: 5151f1b8. Status: current.
 
 **Cost.** The validator that is asked, and every approver, need this release.
 
-**Still open.** A liar can show a true seal whose block it will not serve. The guide has operators wait until the validators show one height.
+**Still open.** A liar can show a true seal whose block it will not serve. The guide has operators wait until the validators show one height. `TestAnOrderBeginsThoughItsLastBlockIsWithheld` is expected to fail.

@@ -16,6 +16,7 @@ Of those runs, 12 still name an honest leader, and 26 a liar.
 **Cost.** A wrong clock is named up to 8 s later. A censor whose slots are also lost is replaced without this warning; `committee_view` gives the reason.
 
 **Left.** A member whose copies are lost on the way sees just what a censor's member sees. The manual says that the warning can appear when a partition begins or heals. We did not trace each of the 12.
+`TestALeaderThatAMembersCopiesMissIsNotCalledACensor` is expected to fail.
 
 **Tests.** `TestDraftsThatCutsHeldUpAreNotBlamedOnTheClock`, `TestOnlyAWrongClockIsWarnedOf` and `TestAnHonestLeaderOfASlowCommitteeIsNotCalledACensor`. The last fails in 4 of its 12 seeds without the fix.
 `TestOnlyTheEighthEquallyOldHeaderIsBlamedOnTheClock` replaces TestOnlyTheSecondOldHeaderInARowIsBlamedOnTheClock, which was removed since it asked for the false warning.

@@ -22,4 +22,4 @@ If there is none, or the wrappers that the gateway knows account for all, the ta
 
 **Cost.** One reading of the processor's entries at each start, only after a lost key and a taken sign.
 
-**Left.** If validators have pruned any of those blocks, the gateway cannot tell, and waits as before.
+**Left.** If validators have pruned any of those blocks, the gateway cannot tell, and waits as before. `TestATakenSignWithoutADepositStopsNoMessageThoughBlocksArePruned` is expected to fail.

@@ -26,6 +26,8 @@ type Program struct {
 	*memnet.Host
 	DataDir string
 	Log     string // a file
+	// Ended, unless it is nil, is told if a later start ends by itself, and the test does not fail.
+	Ended func(error)
 
 	fleet *Fleet
 	run   func(context.Context, *slog.Logger) error
@@ -37,9 +39,12 @@ func (p *Program) Start() {
 	p.Stop()
 	ctx, cancel := context.WithCancel(context.Background())
 	t, log, ended := p.fleet.t, p.fleet.logger(p.Log), make(chan struct{})
+	excused := p.Ended
 	go func() {
 		defer close(ended)
-		if err := p.run(ctx, log); ctx.Err() == nil {
+		if err := p.run(ctx, log); ctx.Err() == nil && excused != nil {
+			excused(err)
+		} else if ctx.Err() == nil {
 			t.Errorf("the program of %s has ended: %v", filepath.Base(p.Log), err)
 		}
 	}()

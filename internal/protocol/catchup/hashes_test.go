@@ -278,3 +278,15 @@ func TestBlocksBelowManyLostOnesComeSoon(t *testing.T) {
 	w.conduct = lacking(lost)
 	w.until("all other blocks", 80*time.Minute, func() bool { return slices.Equal(w.disk.Holes(), []catchup.Span{lost}) })
 }
+
+func TestABlockThatIsDestroyedEverywhereIsRebuilt(t *testing.T) {
+	w, _, _ := twoLogs(t, ledger.LatestProtocol)
+	lost := catchup.Span{First: 37, Last: 37}
+	w.conduct = lacking(lost)
+	w.pass(20 * time.Minute)
+	holes := w.disk.Holes()
+	if len(holes) > 0 {
+		w.settlesOn(lost)
+	}
+	expected.Require(t, len(holes) == 0, "it has the holes %v", holes)
+}

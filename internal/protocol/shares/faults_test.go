@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
+	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/catchup"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -291,5 +293,35 @@ func TestAThirdOfTheFleetCannotStopDroppingBySilence(t *testing.T) {
 	f.run(2 * settling)
 	if status := f.members[0].Status(); status.Dropped == 0 {
 		t.Errorf("it has %+v", status)
+	}
+}
+
+// Three of 16 are silent. Before protocol 7 nothing is dropped. Since then, the extra shards of so small a fleet are as large as the blocks.
+func TestSilenceDoesNotMakeEveryDiskGrowWithTheWholeLog(t *testing.T) {
+	for name, protocol := range map[string]ledger.Protocol{"a small fleet": ledger.LatestProtocol, "protocol 6": ledger.Protocol6} {
+		t.Run(name, func(t *testing.T) {
+			f := fleetOf(t, testnet.Shape{Committees: 4, Size: 4, EpochRounds: 10, Protocol: protocol})
+			for _, m := range f.members[1:4] {
+				m.down = true
+			}
+			f.run(2 * settling)
+			m, kept, coded := f.members[0], 0, 0
+			for number, v := range m.volumes {
+				size := len(m.shares[number].Data)
+				for _, extra := range m.extras[number] {
+					size += len(extra.Data)
+				}
+				if v.Last > m.gone.Last { // its blocks are still whole
+					size += int(v.Size)
+				}
+				if v.Last <= m.gone.Last || m.gone.Last == 0 { // the newest are whole in any case
+					kept, coded = kept+size, coded+int(v.Size)
+				}
+			}
+			if coded == 0 {
+				t.Fatal("nothing is coded")
+			}
+			expected.Require(t, kept < coded, "it keeps %d bytes for %d of old blocks, and has dropped %d", kept, coded, m.gone.Last)
+		})
 	}
 }

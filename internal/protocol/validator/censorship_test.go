@@ -424,3 +424,21 @@ func TestAMemberRemindsAtOnceALeaderThatServesOnlyOthers(t *testing.T) {
 		}
 	}
 }
+
+// Nobody lies. A bundle reaches only one member, and all that this one sends to the others is lost.
+func TestALeaderThatAMembersCopiesMissIsNotCalledACensor(t *testing.T) {
+	warnings := func(lossy bool) int {
+		c := newCluster(t, testnet.Shape{Committees: 1, Size: 4})
+		at := c.log.Epoch()
+		member := c.members(0)[slices.IndexFunc(c.members(0), func(id ledger.ValidatorID) bool { return id != at.Leader(at.Plan, 0) && id != at.SealLeader })]
+		c.drop = func(from, _ ledger.ValidatorID, _ wire.Message) bool { return lossy && from == member }
+		c.submit(member, 0, c.payment())
+		c.load(40)
+		return c.events["censorship_suspected"]
+	}
+	if n := warnings(false); n > 0 {
+		t.Errorf("with nothing lost, it warns %d times", n)
+	}
+	n := warnings(true)
+	expected.Require(t, n == 0, "it warns %d times", n)
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -115,5 +116,27 @@ func TestObjectionsThatAreNotRepeatedDoNotAddUp(t *testing.T) {
 	}
 	if c.events["waiting_for_processors"] > 0 {
 		t.Errorf("the validators have logged %v", c.events)
+	}
+}
+
+// Every validator has the true time, and three processors of five have lost a minute.
+func TestSlowClocksOfMostProcessorsDoNotStopTheLog(t *testing.T) {
+	c := withFiveProcessors(t, ledger.LatestProtocol)
+	c.speaking = map[ledger.ProcessorID]time.Duration{0: -time.Minute, 1: -time.Minute, 2: -time.Minute, 3: 0, 4: 0}
+	c.drift(5, 0, false)
+	height := c.log.Height()
+	c.drift(60, 0, false)
+	expected.Require(t, c.log.Height() > height, "for a minute, a validator waits for %+v", c.nodes[0].Status().Waits)
+	for p := range c.speaking {
+		c.speaking[p] = 0
+	}
+	for _, v := range c.nodes {
+		for p := range ledger.ProcessorID(3) {
+			v.Receive(v.reads(c.now), wire.Peer{Role: wire.Processor, ID: uint16(p)}, &wire.Observation{Clock: c.now.UnixNano()})
+		}
+	}
+	height = c.log.Height()
+	if c.drift(10, 0, false); c.log.Height() == height {
+		t.Errorf("with true clocks, a validator waits for %+v", c.nodes[0].Status().Waits)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-ledger/tidewater/canon"
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/ledger"
 	"github.com/tidewater-ledger/tidewater/proof"
@@ -75,6 +76,15 @@ func TestDamageToARestartOrdersBlockIsTracedPastTheLeftOutPositions(t *testing.T
 			}
 		}
 	}
+	t.Run("a header that cannot be decoded", func(t *testing.T) {
+		damaged := []byte(log.raw)
+		damaged[start] ^= 0x80 // its protocol
+		f := log.auditUnder(t, s.Network.Trust(), string(damaged), log.seals)
+		if f == nil || f.Height != block.Header.Height {
+			t.Fatalf("it gives %v", f)
+		}
+		expected.Require(t, f.Position == begins, "it names position %d, and the block begins at %d", f.Position, begins)
+	})
 	damaged := []byte(log.raw)
 	damaged[payload+1] ^= 1
 	if f := log.auditUnder(t, order, string(damaged), log.seals); f.Position != begins+1 {

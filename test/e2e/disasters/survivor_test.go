@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-ledger/tidewater/internal/service/audit"
 	"github.com/tidewater-ledger/tidewater/internal/service/founding"
 	"github.com/tidewater-ledger/tidewater/ledger"
+	"github.com/tidewater-ledger/tidewater/proof"
 )
 
 // Too few of the keys that the survivor knows are left for it to hear the order. It takes a checkpoint of the new log, far above its
@@ -105,4 +106,77 @@ func TestAnOrderBeginsThoughMostValidatorsAreRestoredAfterItsProposal(t *testing
 		time.Sleep(20 * time.Second)
 		expected.Require(d.t, status(first).Height > order.Since.Height, "nothing is sealed")
 	})
+}
+
+// The two logs are of about one height, most keys that the survivor knows are replaced, and it has no anchor.
+func TestASurvivorWithoutAnAnchorGivesUpALostLogThatIsAsHighAsTheNewOne(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		survivor, struck := d.Validators[0], d.Validators[1:]
+		d.trade(1)
+		d.backUp(struck)
+		d.trade(60)
+		stop(d.Validators)
+		for _, v := range struck {
+			v.Restore(d.backups[v.ID][0])
+			v.MarkRestored()
+		}
+		start(struck)
+		d.awaitLevel(struck)
+		d.beginAtOnce(struck, d.Order(struck[0], founding.Changes{}))
+		for _, v := range struck[1:] {
+			d.await(struck, "vote", func(s node.Status) bool { return s.Voting })
+			v.DropOrder()
+			v.Start()
+			d.await(struck, "vote", func(s node.Status) bool { return s.Voting }) // so it has read its key before that is replaced
+			d.Enact(founding.Changes{Rekey: map[ledger.ValidatorID]founding.Member{v.ID: v.NewKey()}})
+			time.Sleep(5 * time.Second)
+			v.Start()
+		}
+		d.await(struck, "vote", func(s node.Status) bool { return s.Voting })
+		ended := make(chan error, 1)
+		survivor.Ended = func(err error) { ended <- err }
+		survivor.Start()
+		select {
+		case err := <-ended:
+			expected.Require(d.t, false, "it stops: %v", err)
+		case <-time.After(20 * time.Second):
+			expected.Require(d.t, status(survivor).Voting, "it does not vote")
+		}
+	})
+}
+
+// One validator shows a true seal of a block that no other has, and then gives that block to nobody.
+func TestAnOrderBeginsThoughItsLastBlockIsWithheld(t *testing.T) {
+	draw(t, 1, 1, four, func(d *disaster) {
+		liar, honest := d.Validators[0], d.Validators[1:]
+		d.trade(1)
+		d.backUp(honest)
+		d.trade(2)
+		stop(d.Validators)
+		for _, v := range honest {
+			v.Restore(d.backups[v.ID][0])
+			v.MarkRestored()
+		}
+		start(honest)
+		d.awaitLevel(honest)
+		stop(honest)
+		liar.Start()
+		time.Sleep(5 * time.Second)
+		order := d.Order(liar, founding.Changes{})
+		liar.Stop()
+		d.beginAtOnce(honest, order)
+		time.Sleep(20 * time.Second)
+		begun := status(honest[0]).Height > order.Since.Height
+		expected.Require(d.t, begun, "nothing is sealed")
+		liar.Give(order)
+		liar.Start()
+		d.await(honest, "seal, once the block is served", func(s node.Status) bool { return s.Height > order.Since.Height })
+	})
+}
+
+func (d *disaster) beginAtOnce(some validators, order proof.Trust) {
+	for _, v := range some {
+		v.Give(order)
+	}
+	start(some)
 }

@@ -42,16 +42,24 @@ func service(t *testing.T, f *memfleet.Fleet) *escrow.Service {
 	return &escrow.Service{Memos: keyring, View: &view.View{Genesis: f.Genesis, Network: keyring.Network, Client: c, History: store, Logger: log}}
 }
 
-// loseKeyBehindATakenSign has a caller take the key of processor 0's sign before the deposit, and then replaces that processor's key.
-func loseKeyBehindATakenSign(t *testing.T, f *memfleet.Fleet) {
-	s := service(t, f)
+// takeSign has a caller take the key of processor 0's sign.
+func takeSign(t *testing.T, s *escrow.Service) {
 	own, authority := s.Client.MemoKeys(0)[0], s.Client.MemoKeys(ledger.Authority)[0]
 	sign := iso20022.KeyLike(ledger.Key{}, canon.Sum("tagger-sign", own[:], authority[:]))
 	_, err := s.Client.Commit(t.Context(), ledger.Entry{Key: sign, To: ledger.Account{Processor: 1}, Amount: 1})
 	must(t, err)
-	must(t, s.AwaitDeposit(t.Context()))
-	must(t, s.Client.Close())
+}
 
+// loseKeyBehindATakenSign does that before the deposit, and then replaces that processor's key.
+func loseKeyBehindATakenSign(t *testing.T, f *memfleet.Fleet) {
+	s := service(t, f)
+	takeSign(t, s)
+	must(t, s.AwaitDeposit(t.Context()))
+	loseKey(t, f, s)
+}
+
+func loseKey(t *testing.T, f *memfleet.Fleet, s *escrow.Service) {
+	must(t, s.Client.Close())
 	folder, name := founding.Folder(t.TempDir()), f.Genesis.Processors[0].Name
 	member, err := folder.Generate(founding.Member{Role: founding.Processor, Party: ledger.Party{Name: name}, Network: s.Network}, folder.Descriptor(), "")
 	must(t, err)
