@@ -5,6 +5,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -172,5 +173,49 @@ func TestBodiesThatAwaitParsingCountAmongAGatewaysUnansweredWork(t *testing.T) {
 			t.Errorf("they take %d MiB", taken)
 		}
 		expected.Require(t, taken <= 190, "they take %d MiB", taken)
+	})
+}
+
+// The authority's client is cut off while it has an entry of each kind, and its callers stop waiting.
+func TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		key, err := config.LoadKey(n.Dir.ProcessorKey(ledger.Authority))
+		must(t, err)
+		var cut atomic.Bool
+		main, err := client.Open(client.Options{Genesis: n.Genesis, Processor: ledger.Authority, Key: key.Private(), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if cut.Load() {
+				return nil, net.ErrClosed
+			}
+			return n.HTTP.Transport.(*http.Transport).DialContext(ctx, network, address)
+		}})
+		must(t, err)
+		defer main.Close()
+		must(t, main.Acquire(t.Context()))
+		cut.Store(true)
+		for _, v := range n.Validators {
+			v.Stop()
+		}
+		own, other := ledger.Account{Processor: ledger.Authority}, testnet.Account("0:1")
+		entries := []ledger.Entry{
+			{Kind: ledger.Issue, From: own, To: other, Amount: 1}, {Kind: ledger.Redeem, From: own, To: own, Amount: 1},
+			{Kind: ledger.Accept, Resolves: 1}, {Kind: ledger.Refuse, Resolves: 1}, {Kind: ledger.Permit, From: other, To: own, Amount: 1},
+			{Kind: ledger.Lift, To: other}, {Kind: ledger.Unfreeze, From: own}, {Kind: ledger.Embargo, To: other}, {Kind: ledger.Freeze, From: own},
+		}
+		for i := range entries {
+			entries[i].Key = ledger.KeyOf(uint64(1 + i))
+			results, _ := main.CommitBy(t.Context(), time.Now(), entries[i])
+			want(t, "its status at first", results[0].Status, client.Pending)
+		}
+		n.RestartLog()
+		cut.Store(false)
+		time.Sleep(30 * time.Second)
+		for _, e := range entries {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			result, err := main.Lookup(ctx, e.Key)
+			if cancel(); !errors.Is(err, client.ErrNotFound) {
+				must(t, err)
+			}
+			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze)
+		}
 	})
 }
