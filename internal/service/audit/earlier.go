@@ -36,43 +36,63 @@ func (f Files) copied() []string {
 	})
 }
 
-// keepEarlier copies a file that is about to be emptied, and notes where.
-func (o *output) keepEarlier(copies map[string]bool) error {
-	if o.pipe || o.keep > 0 || o.found == 0 {
-		return nil
-	}
-	path := o.file.Name()
-	target, err := placeForCopy(path)
-	if err == nil {
-		defer os.Remove(target + draftSuffix)
-		if err = copyOver(target+draftSuffix, path); err == nil {
-			err = durable.Rename(target+draftSuffix, target)
+// keepEarlier copies the files that are about to be emptied, and notes where. All get one number, so that a raw log stays with its seals.
+func (e *exports) keepEarlier() error {
+	var paths []string
+	for _, o := range e.unbegun {
+		if !o.pipe && o.keep == 0 && o.found > 0 {
+			paths = append(paths, o.file.Name())
 		}
-		copies[target] = err == nil
 	}
-	if err != nil {
-		return fmt.Errorf("%s cannot be kept until the audit has succeeded, so move it aside or empty it: %w", path, err)
+	n, err := numberForCopies(paths)
+	for _, path := range paths {
+		if target := numbered(path, n); err == nil {
+			err = copyWhole(target, path)
+			e.copies[target] = err == nil
+		}
+		if err != nil {
+			return fmt.Errorf("%s cannot be kept until the audit has succeeded, so move it aside or empty it: %w", path, err)
+		}
 	}
 	return nil
 }
 
-// placeForCopy returns the first name that is free, or has only what the export begins with.
-func placeForCopy(export string) (string, error) {
+// numberForCopies returns the first under which each export's copy is missing, or has only what that export begins with.
+func numberForCopies(exports []string) (int, error) {
 	for n := 1; n <= maxCopies; n++ {
-		target := numbered(export, n)
-		kept, err := os.Stat(target)
-		if errors.Is(err, os.ErrNotExist) {
-			return target, nil
-		} else if err != nil {
-			return "", err
+		fits := true
+		for _, export := range exports {
+			replaces, err := mayReplace(export, numbered(export, n))
+			if err != nil {
+				return 0, err
+			}
+			fits = fits && replaces
 		}
-		has, err1 := hashOfStart(target, kept.Size())
-		begins, err2 := hashOfStart(export, kept.Size())
-		if err := cmp.Or(err1, err2); err != nil || has == begins {
-			return target, err
+		if fits {
+			return n, nil
 		}
 	}
-	return "", fmt.Errorf("audits that did not finish have left %d copies, from %s on", maxCopies, earlierOf(export))
+	return 0, fmt.Errorf("audits that did not finish have left %d copies, from %s on", maxCopies, earlierOf(exports[0]))
+}
+
+func mayReplace(export, earlier string) (bool, error) {
+	kept, err := os.Stat(earlier)
+	if errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	has, err1 := hashOfStart(earlier, kept.Size())
+	begins, err2 := hashOfStart(export, kept.Size())
+	return has == begins, cmp.Or(err1, err2)
+}
+
+func copyWhole(to, from string) error {
+	defer os.Remove(to + draftSuffix)
+	if err := copyOver(to+draftSuffix, from); err != nil {
+		return err
+	}
+	return durable.Rename(to+draftSuffix, to)
 }
 
 func hashOfStart(path string, size int64) (string, error) {

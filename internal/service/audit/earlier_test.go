@@ -105,3 +105,31 @@ func TestAShorterAuditKeepsAnExportOfABlockThatTheFleetHasLost(t *testing.T) {
 		}
 	}
 }
+
+// Audits of a growing log read it from validators whose seals differ, and leave their copies. Then the fleet loses its last blocks.
+func TestACopyOfARawLogStaysWithItsSeals(t *testing.T) {
+	s := history(testnet.Shape{BLS: true}, 12)
+	fleets := [][]*proof.Block{s.Blocks, resealed(s)}
+	for seed := range uint64(8) {
+		random, o := rand.New(rand.NewPCG(seed, 1502)), options(s)
+		o.Files = filesIn(t.TempDir())
+		for height := 4; height < len(s.Blocks); height += 1 + random.IntN(3) {
+			o.Sources = []Source{holed{memory{"one", fleets[random.IntN(2)]}, uint64(height + 1)}}
+			if _, err := Run(t.Context(), o); err == nil {
+				t.Fatal("an audit passes without a block")
+			}
+		}
+		raw, seals := read(t, o.Files.Raw), read(t, SealsOf(o.Files.Raw))
+		o.Sources = []Source{memory{"restored", s.Blocks[:2]}}
+		run(t, o)
+		kept := false
+		for n := 1; n <= maxCopies; n++ {
+			one, _ := os.ReadFile(numbered(o.Files.Raw, n))
+			other, _ := os.ReadFile(numbered(SealsOf(o.Files.Raw), n))
+			kept = kept || string(one) == raw && string(other) == seals
+		}
+		if !kept || raw == "" {
+			t.Errorf("seed %d: no copy has both the %d bytes of the last export and their seals", seed, len(raw))
+		}
+	}
+}

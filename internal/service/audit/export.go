@@ -98,10 +98,8 @@ func (e *exports) begin() (err error) {
 	if len(e.unbegun) > 0 {
 		e.copies = map[string]bool{}
 	}
-	for _, o := range e.unbegun {
-		if err := o.keepEarlier(e.copies); err != nil {
-			return err
-		}
+	if err := e.keepEarlier(); err != nil {
+		return err
 	}
 	for _, o := range e.unbegun {
 		err = errors.Join(err, o.begin())
