@@ -56,6 +56,7 @@ func (f *File) withhold(ctx context.Context, c *api.Caller, wait time.Duration, 
 	if position < ledger.PositionStep {
 		return nil
 	}
+	c.NotePosition(position)
 	names, err := resultFiles(f.Earlier)
 	refusals, whose := map[rowName]record{}, identities{}
 	for _, name := range f.Earlier {

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -337,6 +339,56 @@ func TestARunThatOutlastsAnOrderCallsNoRowPostedThatWasGivenUp(t *testing.T) {
 			for i, row := range file.Rows {
 				if row.Posted() != (g.log[i].Outcome == "posted") || row.Posted() && row.Position != g.log[i].Position || file.Answered() != rows {
 					t.Fatalf("seed %d: row %d ends as %+v, and the log has %+v", seed, i, row, g.log[i])
+				}
+			}
+		})
+	}
+}
+
+// missedAnOrder is two gateways. The stale one is cut off, and answers from a log that an order has given up.
+type missedAnOrder struct{ sound, stale *forgetful }
+
+func (m missedAnOrder) RoundTrip(r *http.Request) (*http.Response, error) {
+	m.sound.Lock()
+	fails := m.sound.IntN(3) == 0
+	m.sound.Unlock()
+	switch {
+	case r.URL.Host == "sound" && fails:
+		return nil, io.ErrUnexpectedEOF
+	case r.URL.Host == "sound":
+		return m.sound.RoundTrip(r)
+	case r.URL.Path != api.CatchUpPath && r.URL.Path != "/readyz":
+		return m.stale.RoundTrip(r)
+	}
+	out, problem := httptest.NewRecorder(), api.Problemf(api.Unavailable, "it is cut off")
+	problem.Behind = true
+	out.WriteHeader(problem.Status)
+	err := json.NewEncoder(out).Encode(problem)
+	return out.Result(), err
+}
+
+func TestAfterAnOrderNoRowHasTheResultOfAGatewayThatMissedIt(t *testing.T) {
+	const rows = 30
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			stale := &forgetful{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, log: map[int]api.Result{}, told: map[int]bool{}, run: 1}
+			results, read := filepath.Join(t.TempDir(), "paid.csv"), []func(*testing.T, int) *payfile.File{table, routedPayroll}[seed%2]
+			file := read(t, rows)
+			must(t, file.Pay(t.Context(), &api.Caller{URL: "http://stale", HTTP: &http.Client{Transport: stale}}, time.Minute))
+			_, err := file.Save(results)
+			must(t, err)
+			sound := &forgetful{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, log: maps.Clone(stale.log), told: maps.Clone(stale.told), run: 2, position: stale.position}
+			sound.restart()
+			urls := []string{"http://sound", "http://stale"}
+			if sound.IntN(2) == 0 {
+				slices.Reverse(urls)
+			}
+			file = read(t, rows)
+			file.Earlier = []string{results}
+			must(t, file.Pay(t.Context(), &api.Caller{URL: urls[0], Standbys: urls[1:], HTTP: &http.Client{Transport: missedAnOrder{sound, stale}}}, time.Minute))
+			for i, row := range file.Rows {
+				if logged := sound.log[i]; row.Posted() == sound.told[i] || row.Posted() && row.Position != logged.Position {
+					t.Fatalf("seed %d: row %d ends as %+v, and the log has %+v", seed, i, row, logged)
 				}
 			}
 		})

@@ -154,3 +154,28 @@ test("a call that is aborted while it waits for others is in doubt, like any oth
   stop.abort();
   await assert.rejects(run(call), InDoubt);
 });
+
+test("once an order is known, a gateway that has missed it is not believed", async (t) => {
+  const run = simulate(t);
+  const [after, kept, lost] = [2e12 + 1, 5, 7];
+  for (const missed of [true, false]) {
+    let downFor = 0;
+    const fetch: typeof globalThis.fetch = async (input, init) => {
+      const { host, pathname } = input as URL;
+      if (host === "g0" && downFor-- > 0) {
+        throw new TypeError("fetch failed");
+      } else if (!pathname.startsWith("/v1/")) {
+        return new Response("", { status: host === "g1" && missed && pathname === "/readyz" ? 503 : 200 });
+      }
+      const [{ key }] = JSON.parse(init!.body as string).transfers;
+      const position = host === "g0" ? after : missed ? lost : kept;
+      return Response.json({ results: [{ key, status: "committed", outcome: "posted", position }] });
+    };
+    const gateway = new Gateway({ url: ["https://g0", "https://g1"], token: "t", fetch });
+    const pay = async () =>
+      (await run(gateway.transfer([{ key: newKey(), from: "0:1", to: "1:1", amount: "1" }])))[0]!.position;
+    assert.equal(await pay(), after);
+    downFor = 3;
+    assert.equal(await pay(), missed ? after : kept);
+  }
+});

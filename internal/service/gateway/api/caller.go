@@ -33,6 +33,7 @@ type Caller struct {
 
 	current  atomic.Int64 // the place, among the URLs, of the gateway that answered last
 	silences sync.Map     // by URL
+	orders   orders
 }
 
 const (

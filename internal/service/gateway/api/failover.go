@@ -54,7 +54,10 @@ func (c *Caller) inTurn(ctx context.Context, method string, try func(url string)
 	urls, first := c.urls(), c.current.Load()
 	for i := range int64(len(urls)) {
 		turn := (first + i) % int64(len(urls))
-		if err = try(urls[turn]); err == nil && (horizon == nil || method != http.MethodGet) { // an old read must not change the writer
+		if err = c.checkPastOrder(ctx, urls[turn]); err == nil {
+			err = try(urls[turn])
+		}
+		if err == nil && (horizon == nil || method != http.MethodGet) { // an old read must not change the writer
 			c.current.CompareAndSwap(first, turn)
 		}
 		if !isGatewaysFault(err) {
