@@ -328,3 +328,24 @@ func TestOnlyASightingThatIsKnownToBeOfAnEarlierGenerationIsPassedOver(t *testin
 		}
 	}
 }
+
+// The processors have followed a log that an order began after this disk's had stopped. They show no seal that verifies.
+func TestASightingOfALaterLogIsNoConsentHoweverLowItIs(t *testing.T) {
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 1504))
+		s, later := unheard(t, usedBy(4, 4, ledger.Protocol6)), seed%3 != 0
+		s.config.WaiveSilent = random.IntN(2) == 0
+		s.start()
+		word, company := s.word(0), wire.Company{Generation: 1, Self: 1}
+		if later {
+			word.Height, word.Time = word.Height+1-random.Uint64N(3), word.Time+1+random.Int64N(int64(time.Hour))
+			company.Generation = 1<<40 + 1
+		}
+		if word.Height > s.state.Height() || random.IntN(2) == 0 { // an older client, or a copy, names no generation
+			word.SetCompany(company)
+		}
+		if s.say(0, 4, word); s.resumes() == later {
+			t.Errorf("seed %d: at height %d, that it resumes on %+v is %t", seed, s.state.Height(), word, later)
+		}
+	}
+}

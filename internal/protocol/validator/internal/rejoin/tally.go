@@ -19,6 +19,8 @@ const (
 	// firstStart is for how long after its last block a log that no processor has used may still be in its first start. Nobody
 	// has watched such a log, so one processor's word is enough for it, on whatever folder.
 	firstStart = 5 * time.Minute
+	// mostGenerations is more than one block can begin for a processor. A restart order leaves out more.
+	mostGenerations = 1 << 16
 )
 
 // stance is how a processor stands on a question.
@@ -37,7 +39,7 @@ func (r *Rejoiner) stanceOnLog(p ledger.ProcessorID, w word) stance {
 	last := r.place()
 	ordered := last.Height == r.env.Log.Roster().Order().Height
 	switch {
-	case w.highest > last.Height+1:
+	case w.highest > last.Height+1, !ordered && r.sawLaterLog(p, w):
 		return dissents
 	case w.ordered && ordered, r.unused():
 		return consents
@@ -51,6 +53,14 @@ func (r *Rejoiner) stanceOnLog(p ledger.ProcessorID, w word) stance {
 		return unaccompanied
 	}
 	return consents
+}
+
+// sawLaterLog reports whether a sighting is of a log that has gone on since this one stopped, as one does under a restart order
+// that this disk lacks. That log may still be the shorter, and its seals may be of a roster that does not follow from this one's.
+func (r *Rejoiner) sawLaterLog(p ledger.ProcessorID, w word) bool {
+	last := r.place()
+	return w.sighted.Height <= last.Height && w.sighted.Time > last.Time ||
+		w.company != nil && w.company.Generation > r.env.Log.Books().Of(p).Generation+mostGenerations
 }
 
 // unused reports whether this start has come soon after the last block of a log in which no processor has written.
