@@ -22,12 +22,16 @@ type Restored struct {
 // MarkRestored records that the data folder may lack votes. A start finds that out by itself, unless the whole machine was set back.
 func MarkRestored(setup *config.Setup, log *slog.Logger) (_ Restored, err error) {
 	n := &node{setup: setup, log: log}
-	if _, err := os.Stat(filepath.Join(setup.DataDir, "log")); err != nil {
-		if err := n.writeArrival(arrival{date: time.Now().Unix()}); err != nil { // the machine may have been set back even so
-			return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder, and the machine is NOT marked either: %s; "+
-				"run this again with the service's TIDEWATER_ROSTER_FILE", setup.DataDir, err.Error())
-		}
-		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w; only the machine is marked, so it begins no earlier restart order", setup.DataDir, err)
+	_, missing := os.Stat(filepath.Join(setup.DataDir, "log"))
+	unmarked := n.writeArrival(arrival{date: time.Now().Unix()}) // which outlasts a folder that is then refused, or emptied
+	switch {
+	case missing != nil && unmarked != nil:
+		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder, and the machine is NOT marked either: %s; "+
+			"run this again with the service's TIDEWATER_ROSTER_FILE", setup.DataDir, unmarked.Error())
+	case missing != nil:
+		return Restored{}, fmt.Errorf("%s is not a copy of a validator's folder: %w; only the machine is marked, so it begins no earlier restart order", setup.DataDir, missing)
+	case unmarked != nil:
+		log.Warn("the machine is NOT marked, so run this again with the service's TIDEWATER_ROSTER_FILE if you start it on another folder", "error", unmarked)
 	}
 	defer func() { err = errors.Join(err, keepOwner(setup.DataDir)) }()
 	state, err := n.openFolder(store.Options{}, "its operator says so")

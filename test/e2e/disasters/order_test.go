@@ -374,6 +374,14 @@ func TestAnImportBringsBackProfiles(t *testing.T) {
 
 // The machines come back from snapshots that are older than the order. All but one have new data disks, and the flag has stayed.
 func TestAMachineThatIsMarkedWithAnEmptyFolderBeginsNoOldOrder(t *testing.T) {
+	giveAnOldOrderToEmptied(t, func(v *memfleet.Validator) { v.Wipe(); v.MarkRestored() })
+}
+
+func TestAMachineWhoseFolderIsEmptiedAfterItsMarkBeginsNoOldOrder(t *testing.T) {
+	giveAnOldOrderToEmptied(t, func(v *memfleet.Validator) { v.MarkRestored(); v.Wipe() })
+}
+
+func giveAnOldOrderToEmptied(t *testing.T, markAndEmpty func(*memfleet.Validator)) {
 	draw(t, 1, 1, four, func(d *disaster) {
 		d.trade(2)
 		for _, v := range d.Validators {
@@ -393,9 +401,10 @@ func TestAMachineThatIsMarkedWithAnEmptyFolderBeginsNoOldOrder(t *testing.T) {
 			marks, err := filepath.Glob(filepath.Join(filepath.Dir(d.Dir.ValidatorKey(v.ID)), fmt.Sprintf("validator-%d-%x.used", v.ID, order.Roster.Hash[:8])))
 			d.must(errors.Join(err, os.Remove(marks[0])))
 			if snapshots[i](); i > 0 {
-				v.Wipe()
+				markAndEmpty(v)
+			} else {
+				v.MarkRestored()
 			}
-			v.MarkRestored()
 		}
 		start(d.Validators)
 		if time.Sleep(30 * time.Second); status(d.Validators[0]).Height > order.Since.Height {
