@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 	"github.com/tidewater-ledger/tidewater/internal/lab/testnet"
 	"github.com/tidewater-ledger/tidewater/internal/protocol/wire"
 	"github.com/tidewater-ledger/tidewater/ledger"
@@ -365,4 +366,42 @@ func TestAStandbyOnACloneOfAnothersVolumeIsNamedToo(t *testing.T) {
 	if a == b || named != (wire.Standbys{a, b}) && named != (wire.Standbys{b, a}) {
 		t.Errorf("the standbys are %d and %d, and the writer names %v", a, b, named)
 	}
+}
+
+// A folder that has got its ID in this run is cloned, and any of them then writes.
+func TestAWriterNamesEveryOtherFolderWhicheverIsAClone(t *testing.T) {
+	for seed := range uint64(12) {
+		random, w := rand.New(rand.NewPCG(seed, 1506)), newWorld(t, testnet.Shape{})
+		folders := []*keptIndex{{MemoryIndex: NewMemoryIndex(1)}}
+		users, writing := []*user{w.start(withIndex(folders[0]))}, 0
+		users[0].commit(pay(1, 1))
+		for key := range uint64(3) {
+			w.run(3 * time.Second)
+			original := folders[random.IntN(len(folders))]
+			clone := &keptIndex{MemoryIndex: NewMemoryIndex(1), seal: original.seal, seen: original.seen}
+			clone.seen.Run = 0 // which no disk keeps
+			folders, users = append(folders, clone), append(users, w.start(withIndex(clone)))
+			writing = []int{writing, len(users) - 1}[random.IntN(2)]
+			users[writing].commit(pay(2+key, 1))
+			w.run(10 * time.Second)
+			for i, f := range folders {
+				if named := folders[writing].seen.Standbys; i != writing && !slices.Contains(named[:], f.seen.Folder) || f.seen.Folder == 0 {
+					t.Fatalf("seed %d: folder %d has the ID %d, and folder %d names %v", seed, i, f.seen.Folder, writing, named)
+				}
+			}
+		}
+	}
+}
+
+// No other client has written, but a validator passes over a sighting of an earlier generation than its log's.
+func TestAWriterThatDiesInItsOwnTakeoverKeepsItsSay(t *testing.T) {
+	w, folder := newWorld(t, testnet.Shape{}), &keptIndex{MemoryIndex: NewMemoryIndex(1)}
+	first := w.start(withIndex(folder))
+	first.commit(pay(1, 1))
+	w.stop(first)
+	generation := func() uint64 { return w.State.Books().Of(0).Generation }
+	before := generation()
+	w.start(withIndex(folder)).Acquire()
+	w.until("its takeover is logged", func() bool { return generation() > before })
+	expected.Require(t, folder.seen.Generation == generation(), "its folder has generation %d of %d", folder.seen.Generation, generation())
 }

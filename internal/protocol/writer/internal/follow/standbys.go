@@ -26,6 +26,7 @@ type standby struct {
 type watching struct {
 	standbys []standby
 	since    int64 // the time of this run's first live header
+	drawn    uint32
 }
 
 // OnStandby takes the folder of another client that runs. Zero is none.
@@ -64,8 +65,10 @@ func (w *Witness) addCompany(seen *env.Sighting) {
 	}
 }
 
+// draw gives another number each time, since a folder must not get back the ID that it has given up to its clone.
 func (w *Witness) draw(what string) uint32 {
-	drawn := canon.Sum(what, w.env.Config.Seed[:])
+	w.drawn++
+	drawn := canon.Sum(what, w.env.Config.Seed[:], binary.BigEndian.AppendUint32(nil, w.drawn))
 	return binary.BigEndian.Uint32(drawn[:]) | 1
 }
 
