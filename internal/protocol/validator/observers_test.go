@@ -349,3 +349,20 @@ func TestASightingOfALaterLogIsNoConsentHoweverLowItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayOnAnEmptyFolderTakesNoPlaceOfSixteenStandbys(t *testing.T) {
+	s, random := unheard(t, usedBy(1, 1, ledger.LatestProtocol)), rand.New(rand.NewPCG(1, 1507))
+	speak := func(word *wire.Observation, c wire.Company) {
+		word.SetCompany(c)
+		s.say(0, 1, word)
+	}
+	standbys := make([]wire.FolderID, 16)
+	for i := range standbys {
+		standbys[i] = wire.FolderID(random.Uint32() | 1)
+		speak(s.blank(), wire.Company{Self: standbys[i]})
+	}
+	speak(s.blank(), wire.Company{})
+	if speak(s.word(0), wire.Company{Generation: 1, Self: 7, Standbys: wire.StandbysOf(standbys)}); !s.resumes() {
+		t.Errorf("it waits for %+v", s.Status().Waits)
+	}
+}
