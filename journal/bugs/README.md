@@ -556,6 +556,14 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1490: a UETR that got RJCT beside a malformed TxId was paid later](bug-1490-a-malformed-identifier-left-the-other-free.md)
 - [1491: a gateway that is learning takes over 2 s to say what it cannot do (open)](bug-1491-a-learning-gateway-is-slow-to-say-so.md)
 - [1500: a renewed watch lost events](bug-1500-a-renewed-watch-lost-events.md)
+- [1501: `pay` believed a gateway that had missed a restart order](bug-1501-pay-believed-a-gateway-that-missed-an-order.md)
+- [1502: the only export of lost blocks was kept without its seals](bug-1502-an-export-was-kept-without-its-seals.md)
+- [1503: an issue that its caller had left was logged after a restart order](bug-1503-an-abandoned-issue-outlived-an-order.md)
+- [1504: sightings of a new log counted as consent to the lost one](bug-1504-a-new-log-vouched-for-the-lost-one.md)
+- [1505: a machine lost its mark with the folder that was marked](bug-1505-a-mark-went-with-its-folder.md)
+- [1506: a folder that was cloned drew the same ID again](bug-1506-a-cloned-folder-drew-its-id-again.md)
+- [1507: two more ways for a sound fleet to wait after a blackout (partly open)](bug-1507-two-more-blackouts-that-wait.md)
+- [1508: root's lock shut out the owner of a token file](bug-1508-a-lock-shut-out-a-token-files-owner.md)
 - [1441: a run of `pay` that outlasted an order called lost rows posted](bug-1441-pay-called-lost-rows-posted.md)
 - [1442: one forgotten rejection kept `pay` from paying a file's lost rows](bug-1442-a-forgotten-rejection-stopped-pay.md)
 - [1443: results that a spreadsheet had saved let `pay` pay a rejected row](bug-1443-resaved-results-paid-a-rejected-row.md)

@@ -1,0 +1,13 @@
+# 1503: an issue that its caller had left was logged after a restart order
+
+Date: 2027-01-10. Commit: 140bb2d9. Status: current.
+
+**Found by** a model that tested the clients on real processes. It was [1446](bug-1446-a-cut-off-gateway-paid-a-rejected-key.md) with the authority's gateway: 100,000 were made for an issue of 50,000.
+
+**Cause.** That fix dropped only transfers.
+
+**Fix.** It drops every kind but those that can only stop money or change keys and the roster: freezes, embargoes, claims, rotations and amendments. To drop one of those could leave a thief at work.
+
+**Test.** `TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder` has nine kinds, of which seven fail without the fix.
+
+**Cost.** Any other entry that was answered `pending` before an order must be sent again.
