@@ -16,6 +16,12 @@ import (
 // keyReaders are the flags whose file may hold a key. A certificate often shares its file with one.
 var keyReaders = []string{"key", "key-file", "tls-key", "tls-cert", "tls-client-ca", "client-key", "client-cert", "ca"}
 
+// outputs are the flags whose file is written without being read first. None may name a genesis.
+var outputs = []string{"out", "results", "result", "report", "receipts", "access-log", "history", "entries", "changes", "balances", "flows", "raw"}
+
+// largestGenesis keeps a long export from being read into memory.
+const largestGenesis = 16 << 20
+
 // spareKeys refuses a key as the FILE of any other flag, before the command can write to it.
 func spareKeys(parsed *kong.Context) error {
 	for _, flag := range parsed.Flags() {
@@ -23,8 +29,8 @@ func spareKeys(parsed *kong.Context) error {
 		if !isText || flag.PlaceHolder != "FILE" || slices.Contains(keyReaders, flag.Name) {
 			continue
 		}
-		if flag.Name == "out" && parsed.Selected().Name != "genesis" && isGenesis(path) {
-			return usagef("--out: %s is a network's genesis, and is left as it is; name another file", path)
+		if slices.Contains(outputs, flag.Name) && parsed.Selected().Name != "genesis" && isGenesis(path) {
+			return usagef("--%s: %s is a network's genesis, and is left as it is; name another file", flag.Name, path)
 		}
 		switch err := durable.SpareKey(path); {
 		case errors.Is(err, durable.ErrKey):
@@ -37,7 +43,7 @@ func spareKeys(parsed *kong.Context) error {
 }
 
 func isGenesis(path string) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > largestGenesis {
 		return false
 	}
 	_, err := config.LoadGenesis(path)

@@ -43,8 +43,12 @@ func TestNoCommandWritesOverAGenesis(t *testing.T) {
 	if err := config.WriteGenesis("genesis.json", testnet.New(testnet.Shape{BLS: true}).Genesis); err != nil {
 		t.Fatal(err)
 	}
-	for _, command := range []string{"amend approve proposal.json", "amend propose --status http://127.0.0.1:0", "amend order proposal.json approval.json"} {
-		err := run(t.Context(), &output{stdout: io.Discard}, append(strings.Fields(command), "--out", "genesis.json"))
+	for _, command := range []string{
+		"amend approve proposal.json --out", "amend propose --status http://127.0.0.1:0 --out", "amend order proposal.json approval.json --out",
+		"pay genesis.json --results", "bench --report", "bench --receipts",
+		"audit --history", "audit --entries", "audit --changes", "audit --balances", "audit --flows", "audit --raw", "audit --result",
+	} {
+		err := run(t.Context(), &output{stdout: io.Discard}, append(strings.Fields(command), "genesis.json"))
 		if err == nil || !strings.Contains(err.Error(), "is a network's genesis") {
 			t.Errorf("%s gives %v", command, err)
 		}

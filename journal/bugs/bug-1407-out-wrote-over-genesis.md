@@ -8,7 +8,8 @@ Date: 2027-01-10. Commit: afa3d460. Status: current.
 
 **Cause.** [The guard](bug-208-output-over-a-key.md) of flags that name files knew only keys.
 
-**Fix.** No `--out` may name a file that reads as a genesis (`keyguard.go`). The command that makes one has its own check.
+**Fix.** No flag that names an output may name a file that reads as a genesis (`keyguard.go`). The command that makes one has its own check.
+The first fix knew only `--out`, and a model that tested it wrote over genesis with `pay --results`, `bench --report` and audits' exports.
 
 **Cost.** None.
 
