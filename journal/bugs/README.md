@@ -564,6 +564,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1506: a folder that was cloned drew the same ID again](bug-1506-a-cloned-folder-drew-its-id-again.md)
 - [1507: two more ways for a sound fleet to wait after a blackout (partly open)](bug-1507-two-more-blackouts-that-wait.md)
 - [1508: root's lock shut out the owner of a token file](bug-1508-a-lock-shut-out-a-token-files-owner.md)
+- [1509: a gateway that began cut off paid a rejected key after an order](bug-1509-a-gateway-that-began-cut-off.md)
 - [1441: a run of `pay` that outlasted an order called lost rows posted](bug-1441-pay-called-lost-rows-posted.md)
 - [1442: one forgotten rejection kept `pay` from paying a file's lost rows](bug-1442-a-forgotten-rejection-stopped-pay.md)
 - [1443: results that a spreadsheet had saved let `pay` pay a rejected row](bug-1443-resaved-results-paid-a-rejected-row.md)

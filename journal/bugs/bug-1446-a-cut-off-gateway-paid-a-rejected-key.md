@@ -12,8 +12,8 @@ The first gateway then submitted its copy, which was posted beside the replaceme
 **Also considered.** Withdrawing all entries would end a waiting `Commit` with `ErrPending`, and a `Submit` too, which programs do not expect.
 
 **What is left.** `Submit` has no wait, so its entries go on. So does a request that a gateway reads only after the order, as when it was frozen, and one at a gateway of 5151f1b8.
-So does one that came before the client had first reached the present, since it cannot tell an old order from a new one until then. The first fix dropped those too, and a model that tested it
-lost the pending transfers of each gateway that started without the order in its anchor. `TestAnOrderFromBeforeAClientsStartDropsNoTransfer` shows that.
+A client that has yet to reach the present cannot tell an old order from a new one by what it knew. The first fix dropped its entries at any, and a model that tested it lost the pending transfers of each gateway that started
+without the order in its anchor. `TestAnOrderFromBeforeAClientsStartDropsNoTransfer` shows that. Such a client [goes by the order's date](bug-1509-a-gateway-that-began-cut-off.md).
 
 **Test.** `TestNoCopyThatItsCallerHasLeftIsPaidAfterAnOrder` has a transfer, a memo and a message, and failed without the fix.
 

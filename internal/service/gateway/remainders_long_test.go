@@ -178,10 +178,16 @@ func TestBodiesThatAwaitParsingCountAmongAGatewaysUnansweredWork(t *testing.T) {
 
 // The authority's client is cut off while it has an entry of each kind, and its callers stop waiting.
 func TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder(t *testing.T) {
+	t.Run("after it has written", func(t *testing.T) { abandonBeforeAnOrder(t, false) })
+	t.Run("from its start", func(t *testing.T) { abandonBeforeAnOrder(t, true) })
+}
+
+func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 	simulate(t, "", func(t *testing.T, n simulated) {
 		key, err := config.LoadKey(n.Dir.ProcessorKey(ledger.Authority))
 		must(t, err)
 		var cut atomic.Bool
+		cut.Store(cutAtStart)
 		main, err := client.Open(client.Options{Genesis: n.Genesis, Processor: ledger.Authority, Key: key.Private(), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			if cut.Load() {
 				return nil, net.ErrClosed
@@ -190,8 +196,11 @@ func TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder(t *testing.T) {
 		}})
 		must(t, err)
 		defer main.Close()
-		must(t, main.Acquire(t.Context()))
+		if !cutAtStart {
+			must(t, main.Acquire(t.Context()))
+		}
 		cut.Store(true)
+		time.Sleep(3 * time.Second)
 		for _, v := range n.Validators {
 			v.Stop()
 		}
