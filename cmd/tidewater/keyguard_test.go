@@ -45,7 +45,7 @@ func TestNoCommandWritesOverAGenesis(t *testing.T) {
 	}
 	for _, command := range []string{
 		"amend approve proposal.json --out", "amend propose --status http://127.0.0.1:0 --out", "amend order proposal.json approval.json --out",
-		"pay genesis.json --results", "bench --report", "bench --receipts",
+		"pay genesis.json --results", "bench --dir none --report", "bench --dir none --receipts",
 		"audit --history", "audit --entries", "audit --changes", "audit --balances", "audit --flows", "audit --raw", "audit --result",
 	} {
 		err := run(t.Context(), &output{stdout: io.Discard}, append(strings.Fields(command), "genesis.json"))
