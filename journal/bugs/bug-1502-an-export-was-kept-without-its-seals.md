@@ -11,4 +11,8 @@ The copy of the raw log was kept, with older and shorter seals. Its last block c
 
 **Test.** `TestACopyOfARawLogStaysWithItsSeals` draws whose seals each audit gets. It fails in 3 of 8 seeds without the fix.
 
+**A hole in that fix,** which the same model found. A failed audit put back each export that had become shorter, which could be the raw log without its seals. The next audit then kept that mixed pair, and deleted the true seals.
+Both now go by the raw log, and no copy is removed until all are back. `TestAFailedAuditPutsBackARawLogAndItsSealsOrNeither` fails without that.
+By its reading, a source could also have a copy deleted by serving true headers with false contents. Those are now checked: `TestASourceThatServesOnlyHeadersHasNoCopyDeleted`.
+
 **Cost.** If the seals differ, the other exports have a second copy too, until an audit succeeds.

@@ -195,7 +195,7 @@ func (a *auditor) logHas(ctx context.Context, h *proof.Header) bool {
 		}
 		for height, hash := h.Height, h.Hash(); height > exported; height-- {
 			b, err := s.Block(ctx, height)
-			if err != nil || b.Header.Hash() != hash {
+			if err != nil || b.Header.Hash() != hash || b.Check() != nil {
 				return false
 			}
 			hash = b.Header.Previous
@@ -204,25 +204,46 @@ func (a *auditor) logHas(ctx context.Context, h *proof.Header) bool {
 	})
 }
 
+// longerCopies tells of each copy whether it is longer than its export. Seals go by their raw log, so that both are put back or neither.
+func (f Files) longerCopies() map[string]bool {
+	longer := map[string]bool{}
+	for n := 1; n <= maxCopies; n++ {
+		for _, path := range f.copied() {
+			if kept, err := os.Stat(numbered(path, n)); err == nil {
+				written, _ := os.Stat(path)
+				longer[numbered(path, n)] = written == nil || written.Size() < kept.Size()
+			}
+		}
+		raw, hasRaw := longer[numbered(f.Raw, n)]
+		if _, hasSeals := longer[numbered(SealsOf(f.Raw), n)]; hasRaw && hasSeals {
+			longer[numbered(SealsOf(f.Raw), n)] = raw
+		}
+	}
+	return longer
+}
+
 // settleEarlier drops the copies after a success, unless they are irreplaceable, or a follower was ended before it had come as far.
 // After a failure it puts back this run's own, if their exports are shorter and will not be continued. Another run's may be older than the export.
 func (a *auditor) settleEarlier(ctx context.Context, succeeded bool) (warnings []string, failures error) {
 	o, own := &a.Options, a.exports.copies
-	var others []string
+	var others, spent []string
 	if succeeded {
 		others = a.irreplaceable(ctx)
 	}
+	longer := o.Files.longerCopies()
 	for _, path := range o.Files.copied() {
 		for n := 1; n <= maxCopies; n++ {
 			earlier := numbered(path, n)
-			kept, err := os.Stat(earlier)
-			if err != nil {
+			shorter, exists := longer[earlier]
+			if !exists {
 				continue
 			}
-			written, _ := os.Stat(path)
-			switch shorter := written == nil || written.Size() < kept.Size(); {
+			var err error
+			switch {
 			case !succeeded && shorter && o.State == "" && own[earlier]:
-				err = copyOver(path, earlier)
+				if err = copyOver(path, earlier); err != nil {
+					return warnings, errors.Join(failures, fmt.Errorf("the earlier exports are kept in %s and the like: %w", earlier, err))
+				}
 			case !succeeded:
 				err = fmt.Errorf("the earlier export is kept in %s", earlier)
 			case slices.Contains(others, earlier):
@@ -232,10 +253,13 @@ func (a *auditor) settleEarlier(ctx context.Context, succeeded bool) (warnings [
 				continue
 			}
 			if err == nil {
-				err = os.Remove(earlier)
+				spent = append(spent, earlier)
 			}
 			failures = errors.Join(failures, err)
 		}
+	}
+	for _, earlier := range spent { // only now, or a kill could leave a raw log's seals without it
+		failures = errors.Join(failures, os.Remove(earlier))
 	}
 	return warnings, failures
 }

@@ -121,15 +121,72 @@ func TestACopyOfARawLogStaysWithItsSeals(t *testing.T) {
 		}
 		raw, seals := read(t, o.Files.Raw), read(t, SealsOf(o.Files.Raw))
 		o.Sources = []Source{memory{"restored", s.Blocks[:2]}}
-		run(t, o)
-		kept := false
-		for n := 1; n <= maxCopies; n++ {
-			one, _ := os.ReadFile(numbered(o.Files.Raw, n))
-			other, _ := os.ReadFile(numbered(SealsOf(o.Files.Raw), n))
-			kept = kept || string(one) == raw && string(other) == seals
-		}
-		if !kept || raw == "" {
+		if run(t, o); !isKept(o.Files, raw, seals) {
 			t.Errorf("seed %d: no copy has both the %d bytes of the last export and their seals", seed, len(raw))
 		}
+	}
+}
+
+// The log that replaces a lost one has more blocks and fewer bytes, or the reverse. Audits of it fail before one passes.
+func TestAFailedAuditPutsBackARawLogAndItsSealsOrNeither(t *testing.T) {
+	logOf := func(blocks, payments int) *testnet.Sealer {
+		s := testnet.New(testnet.Shape{}).Sealer()
+		for traffic := s.Traffic(uint64(blocks)); len(s.Blocks) < blocks; {
+			s.Seal(traffic.Transfers(1, payments)...)
+		}
+		return s
+	}
+	logs := []*testnet.Sealer{logOf(4, 1000), logOf(12, 1)}
+	for seed := range uint64(8) {
+		random, lost, later := rand.New(rand.NewPCG(seed, 1502)), logs[seed%2], logs[1-seed%2]
+		o := options(lost)
+		o.Files = filesIn(t.TempDir())
+		run(t, o)
+		raw, seals, whole := read(t, o.Files.Raw), read(t, SealsOf(o.Files.Raw)), options(later).Sources
+		for range 1 + random.IntN(3) {
+			o.Sources = []Source{holed{whole[0], uint64(len(later.Blocks) - random.IntN(2))}}
+			if _, err := Run(t.Context(), o); err == nil {
+				t.Fatal("an audit passes without a block")
+			}
+		}
+		o.Sources = whole
+		if run(t, o); !isKept(o.Files, raw, seals) {
+			t.Errorf("seed %d: no copy has both the lost log and its seals", seed)
+		}
+	}
+}
+
+func isKept(f Files, raw, seals string) (kept bool) {
+	for n := 1; n <= maxCopies; n++ {
+		one, _ := os.ReadFile(numbered(f.Raw, n))
+		other, _ := os.ReadFile(numbered(SealsOf(f.Raw), n))
+		kept = kept || raw != "" && string(one) == raw && string(other) == seals
+	}
+	return kept
+}
+
+// hollow has lost what its blocks above some height contain.
+type hollow struct {
+	Source
+	above uint64
+}
+
+func (h hollow) Block(ctx context.Context, height uint64) (*proof.Block, error) {
+	b, err := h.Source.Block(ctx, height)
+	if err == nil && height > h.above {
+		b = &proof.Block{Sealed: b.Sealed}
+	}
+	return b, err
+}
+
+func TestASourceThatServesOnlyHeadersHasNoCopyDeleted(t *testing.T) {
+	s := history(testnet.Shape{}, 10)
+	o := options(s)
+	o.Files = filesIn(t.TempDir())
+	run(t, o)
+	raw, seals := read(t, o.Files.Raw), read(t, SealsOf(o.Files.Raw))
+	o.Sources, o.Until = []Source{hollow{o.Sources[0], 6}}, new(s.Blocks[1].Header.Position)
+	if run(t, o); !isKept(o.Files, raw, seals) {
+		t.Error("the only copy of the last blocks is gone")
 	}
 }
