@@ -207,6 +207,7 @@ The readers, reviewers and testers in these entries were language models that ha
 - [Checking real processes from outside](independent-check.md): written from the documents alone, it judges what clients saw against the audited log.
 - [Drawing every option](drawing-every-option.md): the simulator and the independent check draw what operators may set, and a test lists the rest.
 - [The checks in twenty minutes](ci-in-twenty-minutes.md): stages run side by side, each on cores of its own.
+- [Tests that fail now and then](tests-that-fail-now-and-then.md): what was repeated after bug 1500, how often, and how little that proves of the slow ones.
 - [Tests run the protocol that ships](tests-of-the-latest-protocol.md): a shape that names no protocol has the latest, and what failed when it first did.
 - [Whole programs in simulated time](whole-programs-in-simulated-time.md): a dialer and a listener in memory, so that no limit on a wait depends on the machine.
 - [Testing an upgrade from the real previous release](testing-a-real-upgrade.md): built from the repository's history.
