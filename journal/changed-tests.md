@@ -562,3 +562,8 @@ A model that wrote neither change read them.
 |---|---|
 | `TestNothingIsSubmittedForWhatIsOnlyAskedAboutOrMustWait`, for [1440](bugs/bug-1440-pay-took-a-doubt-for-unpaid.md) | As strict. Three fixtures now say that their keys were looked up, as a gateway's facts do after every look-up that succeeds, and they demand what they did. Without the rule for a faulty or fenced transaction, those two fail. The state that they had before is in `TestWhoeverOnlyAsksIsToldWhetherTheLogMayHaveATransaction`, which checks only its status |
 | `TestAPeriodThatTheHistoryHasWholeWaitsForNoLaterBlock`, for [862](bugs/bug-862-a-standby-refused-reports-that-it-had.md) | Stricter. The case with a horizon was an expected failure, and must now pass within the same 2 s. It fails without the fix. The new case of skipped blocks is excused only for a wait, and for no other error. Eight runs of eight passed |
+
+## The processors' word in the tests of retired keys
+
+The fixture of `catchup/retired_test.go` had processors name the victim's height with the present time, which no header of that height has. Since [1504](bugs/bug-1504-a-new-log-vouched-for-the-lost-one.md) that is a sighting of another log,
+so the victim never resumed. They now name that header's own time, and every limit is the same. A model that had not written the fix found this, and proposed the change.

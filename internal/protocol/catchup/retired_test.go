@@ -112,7 +112,7 @@ func (w *theft) start(height uint64, keys int) {
 	config.Noted, config.NotedSince.Header = w.noted, w.notedHeader
 	w.replica = catchup.New(w.now, catchup.Config{Config: config}, w.own, state, live)
 	for p := range w.truth.Genesis.Processors { // they know of no later block, so the victim may resume
-		word := &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano(), Height: live.Height, Time: w.now.UnixNano()}
+		word := &wire.Observation{Nonce: ledger.Nonce{1}, Clock: w.now.UnixNano(), Height: live.Height, Time: state.Time()}
 		w.replica.Receive(w.now, wire.Peer{Role: wire.Processor, ID: uint16(p)}, word)
 	}
 }
