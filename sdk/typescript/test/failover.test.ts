@@ -159,23 +159,33 @@ test("once an order is known, a gateway that has missed it is not believed", asy
   const run = simulate(t);
   const [after, kept, lost] = [2e12 + 1, 5, 7];
   for (const missed of [true, false]) {
-    let downFor = 0;
+    let [downFor, stalled, old] = [0, false, {}];
     const fetch: typeof globalThis.fetch = async (input, init) => {
       const { host, pathname } = input as URL;
+      const position = host === "g0" ? (stalled ? kept : after) : missed ? lost : kept;
       if (host === "g0" && downFor-- > 0) {
         throw new TypeError("fetch failed");
       } else if (!pathname.startsWith("/v1/")) {
-        return new Response("", { status: host === "g1" && missed && pathname === "/readyz" ? 503 : 200 });
+        const ready = !stalled && (host === "g0" || !missed);
+        return new Response("", { status: ready || pathname !== "/readyz" ? 200 : 503 });
+      } else if (pathname === "/v1/events") {
+        return new Response(`data: {"position": ${position}}\n\n`);
       }
       const [{ key }] = JSON.parse(init!.body as string).transfers;
-      const position = host === "g0" ? after : missed ? lost : kept;
-      return Response.json({ results: [{ key, status: "committed", outcome: "posted", position }] });
+      const result = { key, status: "committed", outcome: "posted", position, ...(host === "g1" && old) };
+      return Response.json({ results: [result] });
     };
     const gateway = new Gateway({ url: ["https://g0", "https://g1"], token: "t", fetch });
     const pay = async () =>
       (await run(gateway.transfer([{ key: newKey(), from: "0:1", to: "1:1", amount: "1" }])))[0]!.position;
     assert.equal(await pay(), after);
-    downFor = 3;
+    stalled = true;
+    assert.equal(await pay(), kept, "from the gateway that has shown the order, in a stall");
+    [downFor, stalled] = [3, false];
     assert.equal(await pay(), missed ? after : kept);
+    downFor = 3;
+    assert.equal((await run(gateway.events(0).next())).value?.position, missed ? after : kept);
+    [downFor, old] = [3, { status: "conflict", position: undefined }];
+    assert.equal(await pay(), missed ? after : undefined);
   }
 });
