@@ -556,7 +556,7 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1490: a UETR that got RJCT beside a malformed TxId was paid later](bug-1490-a-malformed-identifier-left-the-other-free.md)
 - [1491: a gateway that is learning takes over 2 s to say what it cannot do (open)](bug-1491-a-learning-gateway-is-slow-to-say-so.md)
 - [1500: a renewed watch lost events](bug-1500-a-renewed-watch-lost-events.md)
-- [1501: `pay` believed a gateway that had missed a restart order](bug-1501-pay-believed-a-gateway-that-missed-an-order.md)
+- [1501: `pay` believed a gateway that had missed a restart order (partly open)](bug-1501-pay-believed-a-gateway-that-missed-an-order.md)
 - [1502: the only export of lost blocks was kept without its seals](bug-1502-an-export-was-kept-without-its-seals.md)
 - [1503: an issue that its caller had left was logged after a restart order](bug-1503-an-abandoned-issue-outlived-an-order.md)
 - [1504: sightings of a new log counted as consent to the lost one](bug-1504-a-new-log-vouched-for-the-lost-one.md)

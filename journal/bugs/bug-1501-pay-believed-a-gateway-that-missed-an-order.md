@@ -1,4 +1,4 @@
-# 1501: `pay` believed a gateway that had missed a restart order
+# 1501: `pay` believed a gateway that had missed a restart order (partly open)
 
 Date: 2027-01-10. Commit: 140bb2d9. Status: current.
 
@@ -10,7 +10,8 @@ It exited with 0, and called 6,000 rows posted of which the payee had none. In a
 **Cause.** A gateway answers for logged keys even while it is cut off. Only reads carried the position that a caller had seen.
 
 **Fix.** Once `pay` has seen a position from after an order, it calls no gateway until that has caught up to one too (`api/orders.go`). The TypeScript package had the same fault. It takes an answer
-whose positions are all from before the order only from a gateway that has given a later one, or is ready (`src/orders.ts`). It cannot use `catch-up`, since its token may lack that scope.
+or an event only from a gateway that has given such a position, or is ready (`src/orders.ts`). It cannot use `catch-up`, since its token may lack that scope.
+Its first form passed over streams and conflicts, and in a stall refused the very gateway that had shown the order. A model that tested it found all three.
 
 | Other option | Why not |
 |---|---|
@@ -21,4 +22,10 @@ whose positions are all from before the order only from a gateway that has given
 
 **Cost.** On a log that has had an order, each run of `pay` with standbys asks each gateway that it uses one more question, which takes about a block.
 
-**What it rests on.** The caller has seen a position from after the order. A command that reaches only the cut-off gateway cannot know of it, and one URL must lead to one gateway.
+**What is left.** A caller that has seen no position from after the order believes the first gateway in its list. That model showed it with `tidewater transfer` and a fresh TypeScript client, beside a standby that was ready.
+The guide had said that a `committed` key was kept, and now goes by its position. One URL must also lead to one gateway.
+
+**No fix was tried for that.** A gateway could mark every answer that it gives while it is not current, and both clients would then prefer another's. But they wait out their whole time for an answer that says `behind`,
+so every retry in a stall would wait with clients of 5151f1b8. It needs a second mark, and a rule for it in every call.
+
+**Expected to fail.** `TestAFirstCallAfterAnOrderPrefersAGatewayThatIsCurrent` shows it.

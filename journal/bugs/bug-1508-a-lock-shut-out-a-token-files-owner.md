@@ -10,4 +10,6 @@ Date: 2027-01-10. Commit: 140bb2d9. Status: current.
 
 **Test.** `TestTheLockIsOpenToJustThoseWhoMayWriteTheFile` fails without the fix.
 
-**Cost.** None. A lock that root left earlier is mended by root's next edit, or may be deleted.
+**Cost.** None.
+
+**What is left.** If root makes the file, and then gives only that to another user, the lock stays root's until root's next edit. The error names it.

@@ -215,10 +215,12 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 			results, _ := main.CommitBy(t.Context(), time.Now(), entries[i])
 			want(t, "its status at first", results[0].Status, client.Pending)
 		}
+		mixed := []ledger.Entry{{Kind: ledger.Lift, Key: ledger.KeyOf(20), To: testnet.Account("0:2")}, {Kind: ledger.Embargo, Key: ledger.KeyOf(21), To: testnet.Account("0:3")}}
+		_, _ = main.CommitBy(t.Context(), time.Now(), mixed...)
 		n.RestartLog()
 		cut.Store(false)
 		time.Sleep(30 * time.Second)
-		for _, e := range entries {
+		for _, e := range append(entries, mixed[1]) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			result, err := main.Lookup(ctx, e.Key)
 			if cancel(); !errors.Is(err, client.ErrNotFound) {
@@ -226,5 +228,29 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 			}
 			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze)
 		}
+	})
+}
+
+// The main gateway has followed a block that an order gives up, and is still cut off.
+func TestAFirstCallAfterAnOrderPrefersAGatewayThatIsCurrent(t *testing.T) {
+	simulate(t, "", func(t *testing.T, n simulated) {
+		main := n.ready(t, 0, gateway.Config{})
+		var backups []string
+		for _, v := range n.Validators {
+			backups = append(backups, v.BackUp())
+			v.Start()
+			time.Sleep(3 * time.Second)
+		}
+		lost := pay(t, main.Caller, transfer(1, "0:1", "1:1", 1))[0]
+		main.Unreach(n.Validators...)
+		for i, v := range n.Validators {
+			v.Stop()
+			v.Restore(backups[i])
+		}
+		n.RestartLog()
+		standby := n.ready(t, 0, gateway.Config{Standby: true}).Caller
+		both := &api.Caller{URL: main.Caller.URL, Standbys: []string{standby.URL}, Token: standby.Token, HTTP: standby.HTTP}
+		again := pay(t, both, transfer(1, "0:1", "1:1", 1))[0]
+		expected.Require(t, again.Position != lost.Position, "it is posted at the lost position %d", again.Position)
 	})
 }
