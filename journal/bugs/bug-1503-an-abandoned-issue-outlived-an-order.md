@@ -6,9 +6,9 @@ Date: 2027-01-10. Commit: 140bb2d9. Status: current.
 
 **Cause.** That fix dropped only transfers.
 
-**Fix.** It drops every kind but those that can only stop money or change keys and the roster: freezes, embargoes, claims, rotations and amendments. To drop one of those could leave a thief at work.
-A request goes on or is dropped as a whole, so one that has such an entry goes on unless another moves money. The first form dropped a freeze that came with a thaw, which a model that tested it found.
+**Fix.** It drops every kind but those that can only stop money or change keys and the roster: freezes, embargoes, revocations and other attestations, claims, rotations and amendments. To drop one of those could leave a thief at work.
+A request goes on or is dropped as a whole, so one that has such an entry goes on unless another moves money. The first form dropped a freeze that came with a thaw, which a model that tested it found. By its reading, that form dropped a Go program's revocation too.
 
-**Test.** `TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder` has nine kinds, of which seven fail without the fix, and an embargo that comes with the lifting of another.
+**Test.** `TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder` has ten kinds, of which seven fail without the fix, and an embargo that comes with the lifting of another.
 
 **Cost.** Any other entry that was answered `pending` before an order must be sent again.

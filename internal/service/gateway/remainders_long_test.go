@@ -209,6 +209,7 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 			{Kind: ledger.Issue, From: own, To: other, Amount: 1}, {Kind: ledger.Redeem, From: own, To: own, Amount: 1},
 			{Kind: ledger.Accept, Resolves: 1}, {Kind: ledger.Refuse, Resolves: 1}, {Kind: ledger.Permit, From: other, To: own, Amount: 1},
 			{Kind: ledger.Lift, To: other}, {Kind: ledger.Unfreeze, From: own}, {Kind: ledger.Embargo, To: other}, {Kind: ledger.Freeze, From: own},
+			{Kind: ledger.Attest, From: own},
 		}
 		for i := range entries {
 			entries[i].Key = ledger.KeyOf(uint64(1 + i))
@@ -226,7 +227,7 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 			if cancel(); !errors.Is(err, client.ErrNotFound) {
 				must(t, err)
 			}
-			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze)
+			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze || e.Kind == ledger.Attest)
 		}
 	})
 }
