@@ -20,7 +20,8 @@ Each test ran in processes of its own, with 1, 2, 4 or 8 threads, and mostly wit
 | New ones with real processes or disasters | 70 | 12 | 95b6f0f9 |
 
 Both halves of the independent check ran twice, and the black-box check and the overload once. The TypeScript tests ran three times, and those of failover 36 times more.
-The stages `long_rest`, `race_rest` and `race_waits` and all quick packages ran once each. The stages `long_alone`, `long_slow`, `race_store`, `race_pure` and `fuzz` did not run.
+All quick packages ran once, and so did the stages `long`, `race_rest`, `race_waits` and `fuzz`. The stages `race_store`, `race_pure` and `release` did not run.
+Ten tests of the last commits, up to 299caf78, ran at least 23 times each.
 
 **What that proves.** A test that passes n times may still fail once in n/3 runs. So a race as rare as 1500 is ruled out only for the quickest tests.
 
@@ -30,7 +31,7 @@ The stages `long_rest`, `race_rest` and `race_waits` and all quick packages ran 
 
 | What | Cause | Done |
 |---|---|---|
-| `TestAValidatorThatKnowsItsRosterIsRetiredIsNotCurrent` failed every time from cfd2ea19 on | Its processors gave the victim's own height with the present time, which that header does not have. That now shows a later log | They must give the header's time |
+| `TestAValidatorThatKnowsItsRosterIsRetiredIsNotCurrent` failed every time from cfd2ea19 on | Its processors gave the victim's own height with the present time, which that header does not have. That now shows a later log | They give the header's time since 7e4b303b |
 | The simulator's quick tests took 222 to 387 s in five runs of CI | Go ends a package after 600 s, so a machine that is 1.6 times slower would have failed | The stage `test` has 30 minutes, as most others do |
 | `TestAConfirmationWaitsForTheGatewayToReadANewToken` fails under `-count=2` | The commands' flags are made once for a process, so a second run still has the first one's `--url` | Nothing: the program runs one command, and CI runs the test once |
 
