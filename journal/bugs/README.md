@@ -592,3 +592,4 @@ Each bug has a note: how it showed, its cause, the fix, the test and the cost. [
 - [1453: a gateway whose deputy had paid in a lost block exited only once](bug-1453-a-deputys-lost-seal-was-overwritten.md)
 - [1520: an arrival that could not be read held back every later order](bug-1520-an-unread-arrival-lasted-for-good.md)
 - [1521: `pay` took quadratic time over refusals that have no position](bug-1521-pay-searched-its-refusals-one-by-one.md)
+- [1522: after a busy minute, a learning gateway is slow to take fresh keys (open)](bug-1522-a-busy-minute-delays-a-deputy.md)
