@@ -25,7 +25,10 @@ Its first form passed over streams and conflicts, and in a stall refused the ver
 **What is left.** A caller that has seen no position from after the order believes the first gateway in its list. That model showed it with `tidewater transfer` and a fresh TypeScript client, beside a standby that was ready.
 The guide had said that a `committed` key was kept, and now goes by its position. One URL must also lead to one gateway.
 
-**No fix was tried for that.** A gateway could mark every answer that it gives while it is not current, and both clients would then prefer another's. But they wait out their whole time for an answer that says `behind`,
+**Tried for that, in Go.** A caller [first asks its gateway for `/readyz`](../beginning-at-a-ready-gateway.patch), and begins at a ready standby if that fails. The test below then passes. But a frozen gateway is no longer left within the 2 s that are promised,
+since the question takes 1.2 s of them. Six tests whose scripted gateways expect no such question fail too, and one hangs. And by reading, it mends only that order of the list: a caller that leaves a sound gateway which is restarting still believes the cut-off one. It was not kept.
+
+**Not tried.** A gateway could mark every answer that it gives while it is not current, and both clients would then prefer another's. But they wait out their whole time for an answer that says `behind`,
 so every retry in a stall would wait with clients of 5151f1b8. It needs a second mark, and a rule for it in every call.
 
 **Expected to fail.** `TestAFirstCallAfterAnOrderPrefersAGatewayThatIsCurrent` shows it.

@@ -251,7 +251,8 @@ func TestAFirstCallAfterAnOrderPrefersAGatewayThatIsCurrent(t *testing.T) {
 		n.RestartLog()
 		standby := n.ready(t, 0, gateway.Config{Standby: true}).Caller
 		both := &api.Caller{URL: main.Caller.URL, Standbys: []string{standby.URL}, Token: standby.Token, HTTP: standby.HTTP}
-		again := pay(t, both, transfer(1, "0:1", "1:1", 1))[0]
-		expected.Require(t, again.Position != lost.Position, "it is posted at the lost position %d", again.Position)
+		again, err := both.Transfer(t.Context(), transfer(1, "0:1", "1:1", 1))
+		must(t, err)
+		expected.Require(t, again[0].Position != lost.Position, "it is posted at the lost position %d", again[0].Position)
 	})
 }
