@@ -182,7 +182,13 @@ func TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder(t *testing.T) {
 	t.Run("from its start", func(t *testing.T) { abandonBeforeAnOrder(t, true) })
 }
 
-func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
+func TestALiftThatCameWithAnEmbargoIsDroppedAtAnOrder(t *testing.T) {
+	lifted := abandonBeforeAnOrder(t, false)
+	expected.Require(t, !lifted, "that it is logged is %t", lifted)
+}
+
+// abandonBeforeAnOrder reports whether the log has a lift that came in one call with an embargo.
+func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) (lifted bool) {
 	simulate(t, "", func(t *testing.T, n simulated) {
 		key, err := config.LoadKey(n.Dir.ProcessorKey(ledger.Authority))
 		must(t, err)
@@ -229,7 +235,10 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 			}
 			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze || e.Kind == ledger.Attest)
 		}
+		_, err = main.Lookup(t.Context(), mixed[0].Key)
+		lifted = err == nil
 	})
+	return lifted
 }
 
 // The main gateway has followed a block that an order gives up, and is still cut off.
