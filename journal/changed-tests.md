@@ -567,3 +567,6 @@ A model that wrote neither change read them.
 
 The fixture of `catchup/retired_test.go` had processors name the victim's height with the present time, which no header of that height has. Since [1504](bugs/bug-1504-a-new-log-vouched-for-the-lost-one.md) that is a sighting of another log,
 so the victim never resumed. They now name that header's own time, and every limit is the same. A model that had not written the fix found this, and proposed the change.
+A third model found it as strict.
+
+The keeper in `writer/second_log_test.go` now ignores a seal that is no higher than its own, as the real one does. The test of [1453](bugs/bug-1453-a-deputys-lost-seal-was-overwritten.md) needs that and the fix to pass. That model found it as strict too.
