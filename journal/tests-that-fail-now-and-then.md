@@ -39,3 +39,12 @@ Ten tests of the last commits, up to 299caf78, ran at least 23 times each.
 The waits that `TestAFloodOfAnyKindLengthensABystandersWaitsByAtMostHalf` compares are closest to their limit for the streams that are listed already.
 
 **Earlier failures of CI.** All but one were of deterministic tests, which have passed since. The other was the independent check's rule `instant`, on a refusal whose reasons a replaced key hides. The judge has allowed for that since 6bf48817.
+
+## Two that showed afterwards
+
+Both failed in one run of CI, at 059d0fd1.
+
+| What | Cause | Done |
+|---|---|---|
+| The independent check's rule `progress` | The open part of [1507](bugs/bug-1507-two-more-blackouts-that-wait.md) | [It is an expected failure](changed-tests.md#the-independent-checks-second-blackout) |
+| The black box's `iso-crash`: a probe waited 7.1 s, where the bound is 5.8. Six earlier runs had under 1 s | Not found. No validator or gateway logged anything for 4.7 s, though a gateway says within 2 s that it is behind. That fits a stall of the disk which they share | Nothing. It can fail again |

@@ -13,4 +13,4 @@ A second power cut soon after a first can do that to all processors at once.
 **Why that is open.** The folder could note the generation that it is about to claim. But a standby may have won that very generation, and its writer's consent would then seal [a second log](bug-1361-a-replaced-writer-consented.md).
 Validators would have to compare the writer's key too, and a word has no room left for it.
 
-**Expected to fail.** `TestAWriterThatDiesInItsOwnTakeoverKeepsItsSay` shows it.
+**Expected to fail.** `TestAWriterThatDiesInItsOwnTakeoverKeepsItsSay` shows it. So does [the independent check](../changed-tests.md#the-independent-checks-second-blackout), when its second blackout falls in that moment.

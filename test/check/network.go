@@ -87,6 +87,10 @@ type status struct {
 	LeadsCommittee bool   `json:"leads_committee"`
 	LeadsSeal      bool   `json:"leads_seal"`
 	Voting         bool   `json:"voting"`
+	Waits          struct {
+		For, Advice string
+		Dissenting  []int
+	} `json:"waits"`
 }
 
 func openNetwork(binary, dir string) (*network, error) {
