@@ -574,5 +574,9 @@ The keeper in `writer/second_log_test.go` now ignores a seal that is no higher t
 ## The independent check's second blackout
 
 CI failed at 059d0fd1 with a seed that had passed an hour before. The check's second blackout struck 0.4 s after the gateways had become current, and the fleet then waited for good: the open part of [1507](bugs/bug-1507-two-more-blackouts-that-wait.md).
-**The check is now looser by just that case.** If, 20 s after a second blackout, every validator waits for processors that did not see the log stop, and none dissents, it notes the expected failure `check/second-blackout` and gives the waiver.
-Its seed, its faults and their timing are the same. It cannot tell 1507 from another bug that takes the gateways' say in a second blackout, but the blackouts that strike once still show those.
+**The check is now looser.** If, 20 s after a second blackout, every validator waits only for processors that did not see the log stop, it notes the expected failure `check/second-blackout`. It gives the waiver, and then restarts each validator without it.
+Its seed and its faults are the same. It cannot tell 1507 from another bug that takes the gateways' say in a second blackout, but the blackouts that strike once still show those.
+
+A model that read the first form found that it also excused silent processors, and left the waiver on. Both are mended, and nobody has read that. Two of its points stand: the 2 minutes of patience begin up to 20 s later after such a blackout, and a stall of over 20 s that would have ended by itself is waived too.
+
+The halt itself did not come again in five more runs of that seed, nor in 48 second blackouts that were aimed at it. The waiver's path was tried by wiping the gateways' folders.

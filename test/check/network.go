@@ -89,7 +89,6 @@ type status struct {
 	Voting         bool   `json:"voting"`
 	Waits          struct {
 		For, Advice string
-		Dissenting  []int
 	} `json:"waits"`
 }
 

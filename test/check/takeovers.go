@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-ledger/tidewater/internal/lab/expected"
 )
+
+var onlyUnaware = regexp.MustCompile(`: processors \[[\d ]+\] have only gateways that did not see the log stop;`)
 
 // waiveForUnseenTakeovers follows a blackout that came during the recovery from another. That can strike between the gateways' takeovers
 // and their sight of them, which leaves them no say (bug 1507). If every validator says just that for long, this notes the expected
@@ -22,12 +24,20 @@ func (f *fleet) waiveForUnseenTakeovers(ctx context.Context) error {
 		}
 	}
 	if ctx.Err() != nil || len(statuses) == 0 || slices.ContainsFunc(statuses, func(s status) bool {
-		return s.Waits.For != "processors" || len(s.Waits.Dissenting) > 0 || !strings.Contains(s.Waits.Advice, "did not see the log stop")
+		return s.Waits.For != "processors" || !onlyUnaware.MatchString(s.Waits.Advice)
 	}) {
 		return nil
 	}
 	note, err := expected.Judge("check/second-blackout", false, statuses[0].Waits.Advice)
 	f.rec.fault("give the waiver: %s", note)
 	kill(f.validators...)
-	return errors.Join(err, each(f.validators, func(p *process) error { return p.startAs(append(slices.Clone(p.command), "--waive-silent")) }))
+	err = errors.Join(err, each(f.validators, func(p *process) error { return p.startAs(append(slices.Clone(p.command), "--waive-silent")) }))
+	for _, p := range f.validators { // so that no later fault meets the waiver
+		if err != nil || !f.awaitVoters(ctx) {
+			break
+		}
+		kill(p)
+		err = p.start()
+	}
+	return err
 }
