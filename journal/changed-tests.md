@@ -574,9 +574,7 @@ The keeper in `writer/second_log_test.go` now ignores a seal that is no higher t
 ## The independent check's second blackout
 
 CI failed at 059d0fd1 with a seed that had passed an hour before. The check's second blackout struck 0.4 s after the gateways had become current, and the fleet then waited for good: the open part of [1507](bugs/bug-1507-two-more-blackouts-that-wait.md).
-**The check is now looser.** If, 20 s after a second blackout, every validator waits only for processors that did not see the log stop, it notes the expected failure `check/second-blackout`. It gives the waiver, and then restarts each validator without it.
-Its seed and its faults are the same. It cannot tell 1507 from another bug that takes the gateways' say in a second blackout, but the blackouts that strike once still show those.
+**The check is unchanged, and can fail so again.** The halt did not come in five more runs of that seed, nor in 48 second blackouts that were aimed at it.
 
-A model that read the first form found that it also excused silent processors, and left the waiver on. Both are mended, and nobody has read that. Two of its points stand: the 2 minutes of patience begin up to 20 s later after such a blackout, and a stall of over 20 s that would have ended by itself is waived too.
-
-The halt itself did not come again in five more runs of that seed, nor in 48 second blackouts that were aimed at it. The waiver's path was tried by wiping the gateways' folders.
+[A patch](after-the-last-ci.patch) notes that halt as an expected failure after 20 s, and gives the waiver. It was not kept, since it is looser: it excuses any loss of the gateways' say in a second blackout, and its patience begins up to 20 s later.
+The same patch has three other changes on which no whole run of CI has passed: a fix for [1501](bugs/bug-1501-pay-believed-a-gateway-that-missed-an-order.md), a mended test of it, and a test of what is left of [1503](bugs/bug-1503-an-abandoned-issue-outlived-an-order.md).

@@ -46,5 +46,5 @@ Both failed in one run of CI, at 059d0fd1.
 
 | What | Cause | Done |
 |---|---|---|
-| The independent check's rule `progress` | The open part of [1507](bugs/bug-1507-two-more-blackouts-that-wait.md) | [It is an expected failure](changed-tests.md#the-independent-checks-second-blackout) |
+| The independent check's rule `progress` | The open part of [1507](bugs/bug-1507-two-more-blackouts-that-wait.md) | Nothing. [It can fail again](changed-tests.md#the-independent-checks-second-blackout) |
 | The black box's `iso-crash`: a probe waited 7.1 s, where the bound is 5.8. Six earlier runs had under 1 s | Not found. No validator or gateway logged anything for 4.7 s, though a gateway says within 2 s that it is behind. That fits a stall of the disk which they share | Nothing. It can fail again |

@@ -13,7 +13,7 @@ One recorded clients' calls under faults, and judged 308 promises. Its rig ran f
 | e4febcd3 | 263 | 12 | 7 | 26 | It excused three loads and two probes. A second model found four of those excuses sound, and that the fifth hid [1522](bugs/bug-1522-a-busy-minute-delays-a-deputy.md) |
 | 140bb2d9 | 262 | 22 | 7 | 17 | Two seeds. It found [1501](bugs/bug-1501-pay-believed-a-gateway-that-missed-an-order.md) and [1503](bugs/bug-1503-an-abandoned-issue-outlived-an-order.md) |
 | 3b286218 | 270 | 14 | 7 | 17 | |
-| 9693746c | 268 | 16 | 7 | 17 | Other tests shared the machine. Only a few lines of the TypeScript package have changed since |
+| 9693746c | 268 | 16 | 7 | 17 | Other tests shared the machine. No code has changed since |
 
 These were broken in the last run:
 

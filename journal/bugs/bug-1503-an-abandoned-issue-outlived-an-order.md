@@ -14,6 +14,6 @@ A request goes on or is dropped as a whole, so one that has such an entry goes o
 **Cost.** Any other entry that was answered `pending` before an order must be sent again.
 
 **What is left.** A thaw that came with a freeze goes on with it, as under 5151f1b8. Another model showed one being logged after that account had been frozen again. Of the two forms that were built, this one loses no freeze.
-Dropping single entries would mend both, but a client withdraws only whole requests, and that change was not tried. `TestALiftThatCameWithAnEmbargoIsDroppedAtAnOrder` is expected to fail.
+Dropping single entries would mend both, but a client withdraws only whole requests, and that change was not tried. A test that shows it is in [a patch](../after-the-last-ci.patch), which is not applied.
 
 That model also followed the guide word for word, and so sent a lost thaw again after the freeze that had undone it. The guide was at fault, and now has a row for that.

@@ -224,7 +224,7 @@ func (f *fleet) blackOut(ctx context.Context) error {
 	nothing := func() error { return nil }
 	err := f.outage(nothing)
 	f.linger(ctx)
-	return errors.Join(err, f.outage(nothing), f.waiveForUnseenTakeovers(ctx))
+	return errors.Join(err, f.outage(nothing))
 }
 
 // blackOutAndForget brings f validators back from a blackout with old or empty disks.

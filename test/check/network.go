@@ -87,9 +87,6 @@ type status struct {
 	LeadsCommittee bool   `json:"leads_committee"`
 	LeadsSeal      bool   `json:"leads_seal"`
 	Voting         bool   `json:"voting"`
-	Waits          struct {
-		For, Advice string
-	} `json:"waits"`
 }
 
 func openNetwork(binary, dir string) (*network, error) {

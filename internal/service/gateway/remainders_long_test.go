@@ -182,13 +182,7 @@ func TestOnlyWhatStopsMoneyOutlivesItsCallerAndAnOrder(t *testing.T) {
 	t.Run("from its start", func(t *testing.T) { abandonBeforeAnOrder(t, true) })
 }
 
-func TestALiftThatCameWithAnEmbargoIsDroppedAtAnOrder(t *testing.T) {
-	lifted := abandonBeforeAnOrder(t, false)
-	expected.Require(t, !lifted, "that it is logged is %t", lifted)
-}
-
-// abandonBeforeAnOrder reports whether the log has a lift that came in one call with an embargo.
-func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) (lifted bool) {
+func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) {
 	simulate(t, "", func(t *testing.T, n simulated) {
 		key, err := config.LoadKey(n.Dir.ProcessorKey(ledger.Authority))
 		must(t, err)
@@ -235,10 +229,7 @@ func abandonBeforeAnOrder(t *testing.T, cutAtStart bool) (lifted bool) {
 			}
 			want(t, "whether the log has the "+e.Kind.String(), result.Status == client.Committed, e.Kind == ledger.Embargo || e.Kind == ledger.Freeze || e.Kind == ledger.Attest)
 		}
-		_, err = main.Lookup(t.Context(), mixed[0].Key)
-		lifted = err == nil
 	})
-	return lifted
 }
 
 // The main gateway has followed a block that an order gives up, and is still cut off.
@@ -260,8 +251,7 @@ func TestAFirstCallAfterAnOrderPrefersAGatewayThatIsCurrent(t *testing.T) {
 		n.RestartLog()
 		standby := n.ready(t, 0, gateway.Config{Standby: true}).Caller
 		both := &api.Caller{URL: main.Caller.URL, Standbys: []string{standby.URL}, Token: standby.Token, HTTP: standby.HTTP}
-		again, err := both.Transfer(t.Context(), transfer(1, "0:1", "1:1", 1))
-		must(t, err)
-		expected.Require(t, again[0].Position != lost.Position, "it is posted at the lost position %d", again[0].Position)
+		again := pay(t, both, transfer(1, "0:1", "1:1", 1))[0]
+		expected.Require(t, again.Position != lost.Position, "it is posted at the lost position %d", again.Position)
 	})
 }

@@ -13,11 +13,6 @@ export class Orders {
   /** A gateway that has missed an order cannot be ready, since the log that it follows has stopped. */
   constructor(private readonly isReady: (gateway: number, signal: AbortSignal) => Promise<boolean>) {}
 
-  /** Takes a position that an answer has shown in any field. */
-  note(position: number): void {
-    this.steps = Math.max(this.steps, Math.floor(position / POSITION_STEP));
-  }
-
   /** Throws if a gateway may not know of the last order. An answer with a position from after it shows that it does. */
   async check(gateway: number, answer: string, signal: AbortSignal): Promise<void> {
     for (const [, position] of answer.matchAll(/"position":\s*(\d{13,})/g)) {

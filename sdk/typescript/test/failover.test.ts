@@ -189,22 +189,3 @@ test("once an order is known, a gateway that has missed it is not believed", asy
     assert.equal(await pay(), missed ? after : undefined);
   }
 });
-
-test("an order is known from the end of a statement's page too", async (t) => {
-  const run = simulate(t);
-  let downFor = 0;
-  const fetch: typeof globalThis.fetch = async (input) => {
-    const { host, pathname } = input as URL;
-    if (host === "g0" && downFor-- > 0) {
-      throw new TypeError("fetch failed");
-    } else if (!pathname.startsWith("/v1/")) {
-      return new Response("", { status: host === "g1" && pathname === "/readyz" ? 503 : 200 });
-    }
-    const result = { key: "1", status: "committed", position: host === "g0" ? 5 : 7 };
-    return Response.json(pathname.endsWith("/statement") ? { lines: [], next_after: 2e12, more: false } : result);
-  };
-  const gateway = new Gateway({ url: ["https://g0", "https://g1"], token: "t", fetch });
-  await run(gateway.statement("0:1").next());
-  downFor = 3;
-  assert.equal((await run(gateway.lookUp("1")))?.position, 5);
-});
