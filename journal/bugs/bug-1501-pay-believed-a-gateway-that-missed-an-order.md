@@ -28,7 +28,7 @@ In a stall, TypeScript takes no events from a standby that has yet to show it th
 The guide had said that a `committed` key was kept, and now goes by its position. One URL must also lead to one gateway.
 And TypeScript counts orders in steps of 10^12 positions, so it misses a second order that does not know of the first and falls in the same step.
 
-**Tried for that, in Go.** A caller [first asks its gateway for `/readyz`](../beginning-at-a-ready-gateway.patch), and begins at a ready standby if that fails. The test below then passes, once it is mended as in that patch: as it stands, it asks only the first gateway. But a frozen gateway is no longer left within the 2 s that are promised,
+**Tried for that, in Go.** A caller [first asks its gateway for `/readyz`](../beginning-at-a-ready-gateway.patch), and begins at a ready standby if that fails. The test below then passes, once it is mended as in [the other patch](../after-the-last-ci.patch): as it stands, it asks only the first gateway. But a frozen gateway is no longer left within the 2 s that are promised,
 since the question takes 1.2 s of them. Six tests whose scripted gateways expect no such question fail too, and one hangs. And by reading, it mends only that order of the list: a caller that leaves a sound gateway which is restarting still believes the cut-off one. It was not kept.
 
 **Not tried.** A gateway could mark every answer that it gives while it is not current, and both clients would then prefer another's. But they wait out their whole time for an answer that says `behind`,
